@@ -11,6 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import click
 
+from tests.sim.framed import run_framed_moving_trial, run_framed_trial
 from tests.sim.moving import run_moving_trial
 from tests.sim.trial import run_trial
 
@@ -27,8 +28,11 @@ def outcome(seed, run=run_trial):
 @click.option("--count", default=1000)
 @click.option("--jobs", default=2)
 @click.option("--moves", is_flag=True, help="While shards move between cells.")
-def main(first, count, jobs, moves):
+@click.option("--frames", is_flag=True, help="With the log in frames.")
+def main(first, count, jobs, moves, frames):
     run = run_moving_trial if moves else run_trial
+    if frames:
+        run = run_framed_moving_trial if moves else run_framed_trial
     logging.disable(logging.WARNING)
     if count == 1:
         verdict = run(first)

@@ -86,8 +86,8 @@ class MovingTrial(Trial):
         return left
 
 
-def run_moving_trial(seed):
+def run_moving_trial(seed, kind=MovingTrial):
     with ExitStack() as turned:
         for name, value in KNOBS.items():
             turned.enter_context(patch(name, value))
-        return run_trial(seed, MovingTrial.storm, kind=MovingTrial)
+        return run_trial(seed, kind.storm, kind=kind)

@@ -68,6 +68,8 @@ def instances(n):
 
 
 class Trial:
+    frame_log = False
+
     def __init__(self, seed, policy=None, hosts=None, shards=4, cells=None):
         self.rng = rng = Random(seed)
         self.now = asyncio.get_running_loop().time
@@ -80,6 +82,7 @@ class Trial:
             globals_=2,
             shards=shards,
             cells=cells or rng.choice((1, 1, 1)),
+            frame_log=self.frame_log,
         )
         policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
         weather = sim.Weather(  # slow weather widens the windows that a fault can fall into
@@ -88,7 +91,8 @@ class Trial:
             torn_reads=rng.random() < 0.5,
             skew_s=rng.choice((0, 0, 3)),
             copying=True,
-            member_disks=seed % 3 == 2,
+            member_disks=seed % 3 == 2 or self.frame_log,
+            frame_servers=self.frame_log,
         )
         self.lasting = ExitStack()
         app = make_app(self.evidence)

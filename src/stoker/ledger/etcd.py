@@ -25,6 +25,7 @@ from stoker.ledger.interface import (
     check_txn,
 )
 from stoker.ledger.member_blobs import MemberBlobs
+from stoker.ledger.member_frames import MemberFrames
 from stoker.ledger.second_opinion import is_alone_behind
 from stoker.ledger.supervisor import reports
 from stoker.ledger.vetting import MemberVerifier
@@ -79,6 +80,7 @@ class EtcdLedger:
             for member in config.members
         ]
         self.blobs = MemberBlobs(config, tls, self._settle)
+        self.frames = MemberFrames(config, tls)
         self._alert: asyncio.Task[None] | None = None
         self._endpoint_selector = EndpointSelector(len(self.channels))
         self._survey: asyncio.Task[None] | None = None
@@ -363,6 +365,7 @@ class EtcdLedger:
 
     async def close(self) -> None:
         await self.blobs.close()
+        await self.frames.close()
         await self._await_inquiry()
         for task in filter(None, (self._survey, self._alert)):
             # It is brief, and uvloop logs an error if it is cancelled as a TLS handshake ends.

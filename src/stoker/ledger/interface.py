@@ -5,6 +5,7 @@ from typing import NamedTuple, Protocol
 
 from stoker.blobs.interface import Blobs
 from stoker.errors import Unavailable
+from stoker.frames.client import Frames
 
 TXN_BYTES_MAX = 1_000_000
 TXN_OPS_MAX = 100
@@ -77,6 +78,10 @@ class Ledger(Protocol):
     @property
     def blobs(self) -> Blobs:
         """The store on the same members, for the shards of this ledger."""
+
+    @property
+    def frames(self) -> Frames:
+        """The frames of hosts' logs, on the same members."""
 
     async def txn(
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()

@@ -7,18 +7,13 @@ from stoker.blobs.quorum import QuorumBlobs, Settle
 from stoker.blobs.wire import RemoteMember
 from stoker.config import LedgerConfig, TlsConfig
 from stoker.ledger.tls import member_context
-from stoker.ledger.vetting import same_ledger
-
-
-def _belongs(theirs: list[str], ours: list[str]) -> bool:
-    """A file that leaves members out would take too few copies for a majority."""
-    return same_ledger(theirs, ours) and len(theirs) <= len(ours)
+from stoker.ledger.vetting import is_whole_ledger
 
 
 def remote_members(config: LedgerConfig, tls: TlsConfig | None) -> list[RemoteMember]:
     """List the members in a random order, so that readers spread over them."""
     context = partial(member_context, tls) if tls else None
-    belongs = partial(_belongs, ours=[member.peer for member in config.members])
+    belongs = partial(is_whole_ledger, ours=[member.peer for member in config.members])
     members = random.SystemRandom().sample(config.members, len(config.members))
     return [RemoteMember(each.name, each.supervisor, context, belongs) for each in members]
 

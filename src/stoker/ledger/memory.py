@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from sortedcontainers import SortedDict
 
 from stoker.blobs.memory import MemoryBlobs
+from stoker.frames.client import Frames
 from stoker.ledger.interface import (
     Committed,
     Guard,
@@ -24,6 +25,7 @@ class MemoryLedger:
     def __init__(self, quota_bytes: int = 8 << 30) -> None:
         self.items: SortedDict[bytes, bytes] = SortedDict()
         self.blobs = MemoryBlobs()
+        self.frames = Frames()
         self.revision = 1
         self.used_bytes = 0
         self.quota_bytes = quota_bytes

@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from stoker.blobs.local import FolderBlobs
 from stoker.errors import ConfigError
+from stoker.frames.client import Frames
 from stoker.ledger.checksums import is_bare, seal, unseal
 from stoker.ledger.interface import (
     Committed,
@@ -45,6 +46,7 @@ class SqliteLedger:
 
     def __init__(self, path: str | Path) -> None:
         self._path = Path(path)
+        self.frames = Frames()
         try:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             self._db = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)

@@ -61,3 +61,8 @@ class MemberVerifier:
             "".join(urls[:1]).partition("://")[2] for urls in (member.client_urls, member.peer_urls)
         )
         return self._peer_by_client.get((member.name, client), peer)
+
+
+def is_whole_ledger(theirs: list[str], ours: list[str]) -> bool:
+    """A file that leaves members out would take too few copies for a majority."""
+    return same_ledger(theirs, ours) and len(theirs) <= len(ours)

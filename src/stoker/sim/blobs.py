@@ -30,6 +30,7 @@ class SimMember:
         """What each use of the disk takes, beyond the weather's."""
         self.lags = False
         """Its etcd takes no part in commits, though its blob server answers."""
+        self.on_start: Callable[[], None] = lambda: None
         self._disks = disks
         self._stops = self._starts = 0
 
@@ -42,6 +43,7 @@ class SimMember:
         ]
         self.server = BlobServer(self.store, peers, self.process.name, self._use_disk)
         running_loop().create_task(self.server.run(), context=self.process.context.copy())
+        self.on_start()
 
     @contextmanager
     def stopped(self) -> Iterator[None]:

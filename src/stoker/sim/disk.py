@@ -1,7 +1,7 @@
 """A disk that keeps, through a power cut, only what was synced, and by chance some of the rest."""
 
 import errno
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from random import Random
 
@@ -20,12 +20,88 @@ class _Folder:
     """The folder's own entry in its parent has been synced."""
 
 
-class SimDisk:
-    """`Files` in memory. A deep copy is an image of it."""
+@dataclass(slots=True)
+class _SimSegment:
+    data: bytearray = field(default_factory=bytearray)
+    synced: int = -1
+    """How many bytes outlast a power cut. Below 0, even its name may not."""
+
+
+class SimSegments:
+    """`Segments` in memory. A sync takes effect only once its caller's wait is over."""
 
     def __init__(self) -> None:
         self.full = False
+        self.syncing: list[tuple[_SimSegment, int]] = []
+        self._files: dict[int, _SimSegment] = {}
+        self._removed: dict[int, _SimSegment] = {}
+        """Those that a power cut may bring back."""
+
+    def numbers(self) -> list[int]:
+        return sorted(self._files)
+
+    def append(self, number: int, data: bytes) -> None:
+        file = self._files.setdefault(number, _SimSegment())
+        file.data += data[: len(data) // 2] if self.full else data
+        if self.full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def sync(self, number: int) -> None:
+        self.syncing.append((file := self._file(number), len(file.data)))
+
+    def read(self, number: int) -> bytes:
+        return bytes(self._file(number).data)
+
+    def read_parts(self, number: int, parts: Iterable[tuple[int, int]]) -> list[bytes]:
+        return [bytes(self._file(number).data[at : at + size]) for at, size in parts]
+
+    def remove(self, number: int) -> None:
+        if file := self._files.pop(number, None):
+            self._removed = {number: file}
+
+    def free_bytes(self) -> int:
+        return 0 if self.full else 1 << 40
+
+    def _file(self, number: int) -> _SimSegment:
+        if number not in self._files:
+            raise FileNotFoundError(errno.ENOENT, "No such file")
+        return self._files[number]
+
+    def keeps(self, data: bytes) -> bool:
+        """Whether some file is sure to hold these bytes after a power cut."""
+        return any(it.data.find(data, 0, max(it.synced, 0)) >= 0 for it in self._files.values())
+
+    def cut_power(self, rng: Random) -> None:
+        """What was not synced is lost, cut short, or left as zeros in part."""
+        back = {number: file for number, file in self._removed.items() if rng.random() < 0.5}
+        files, self._files, self._removed = back | self._files, {}, {}
+        for number, file in files.items():
+            if file.synced >= 0 or rng.random() < 0.5:
+                start, end = sorted(rng.randint(max(file.synced, 0), len(file.data)) for _ in "ab")
+                file.data[start:] = bytes(end - start) + file.data[end:] * rng.randrange(2)
+                self._files[number] = _SimSegment(file.data, len(file.data))
+
+    def corrupt(self, rng: Random) -> None:
+        """Flip a bit in about half of the files."""
+        for file in self._files.values():
+            if file.data and rng.random() < 0.5:
+                file.data[rng.randrange(len(file.data))] ^= 1
+
+
+class SimDisk:
+    """`Files` in memory, beside the member's frames. A deep copy is an image of it."""
+
+    def __init__(self) -> None:
+        self.segments = SimSegments()
         self._folders: dict[str, _Folder] = {}
+
+    @property
+    def full(self) -> bool:
+        return self.segments.full
+
+    @full.setter
+    def full(self, full: bool) -> None:
+        self.segments.full = full
 
     def scan(self) -> Iterator[str]:
         return iter([path for folder in self._folders.values() for path in folder.files])
@@ -83,6 +159,7 @@ class SimDisk:
         return before.data if now and before and now.synced and before.synced else None
 
     def cut_power(self, rng: Random) -> None:
+        self.segments.cut_power(rng)
         for name, folder in list(self._folders.items()):
             versions = folder.files, folder.synced_files
             drawn = {path: rng.choice(versions).get(path) for path in versions[0] | versions[1]}
@@ -96,6 +173,7 @@ class SimDisk:
 
     def corrupt(self, rng: Random) -> None:
         """Flip a bit in about half of the files."""
+        self.segments.corrupt(rng)
         for file in map(self._file, self.scan()):
             if file.data and rng.random() < 0.5:
                 data = bytearray(file.data)

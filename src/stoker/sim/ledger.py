@@ -14,6 +14,7 @@ from random import Random
 from typing import Any, TypeVar
 
 from stoker.blobs.interface import Blobs
+from stoker.frames.client import Frames
 from stoker.ledger.interface import (
     Committed,
     Guard,
@@ -26,6 +27,7 @@ from stoker.ledger.interface import (
 )
 from stoker.ledger.memory import MemoryLedger
 from stoker.sim.blobs import SimDisks
+from stoker.sim.frames import SimFrames
 from stoker.sim.loop import Process, running_loop
 from stoker.sim.network import LEDGER, SimNetwork
 
@@ -53,6 +55,9 @@ class SimLedger:
         self._context = Context()
         self._down: Counter[int] = Counter()
         self._elected_s = 0.0
+        self.frames: SimFrames | None = None
+        if self.disks and network.weather.frame_servers:
+            self.frames = SimFrames(self.disks, self.store, partial(LedgerClient, self, LEDGER))
 
     @property
     def up(self) -> list[int]:
@@ -149,6 +154,7 @@ class LedgerClient:
         self.blobs: Blobs = ledger.store.blobs
         if ledger.disks:
             self.blobs = ledger.disks.client(name, process, partial(self._call, bool))
+        self.frames = Frames(ledger.frames.routes(name, process) if ledger.frames else ())
 
     def _call(self, operation: Callable[[], T], writes: bool = False) -> asyncio.Future[T]:
         if self._process.dead:

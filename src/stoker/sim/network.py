@@ -44,6 +44,8 @@ class Weather:
     """How far each process's wall clock may be off. It is drawn when the process starts."""
     member_disks: bool = False
     """Run the real blob store, on disks that can fail. Otherwise blobs take no time."""
+    frame_servers: bool = False
+    """Run the real frame servers on those disks too. Otherwise every commit goes as keys."""
     copying: bool = False
     """Pass messages through the real codec. It is slower, and shows sharing between nodes."""
 

@@ -27,6 +27,7 @@ from stoker.cluster.data.backup_file import (
     read_records,
     writing_records,
 )
+from stoker.cluster.data.backup_frames import with_logs_as_keys
 from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity
 from stoker.cluster.data.inference import infer_served_with
 from stoker.cluster.data.resharding import reshard
@@ -38,6 +39,7 @@ from stoker.errors import ConfigError
 from stoker.host.cluster.atlas import Atlas, retired_in
 from stoker.host.cluster.standing import id_setting
 from stoker.host.moving.turns import TURN_KEY, hold_moves
+from stoker.host.storage.merging import FramesMissing
 from stoker.host.storage.reader import blobs_named, blobs_needed
 from stoker.host.storage.records import HEADS, Head, chunk_prefix, log_prefix, row_prefix
 from stoker.host.storage.uptime import UPTIME_KEY
@@ -65,7 +67,7 @@ from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in
 
 _TRIES = 3
-"""A backup starts again if its moment's keys or blobs are gone: it stalled, or space ran out."""
+"""A backup starts again if its moment's data is gone: it stalled, or space ran out."""
 _INCOMPLETE = ".incomplete"
 _SHARD_RANGES_MAX = 64
 """Short ranges spare the ledger, but each takes round trips of its own."""
@@ -94,6 +96,9 @@ async def back_up(
             break
         except EtcdError as error:
             if "compacted" not in str(error) or (setbacks := setbacks + 1) == _TRIES:
+                raise
+        except FramesMissing:
+            if (setbacks := setbacks + 1) == _TRIES:
                 raise
         except BlobsGone as error:
             again = gone & error.names  # A later moment names them too, so they were not deleted.
@@ -163,7 +168,7 @@ async def _pages(ledgers: Sequence[Ledger], shapes: list[Shape]) -> AsyncIterato
     cuts = [cut for n in firsts for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
     for position, (ledger, shape) in enumerate(zip(ledgers, shapes, strict=True)):
         here = dict.fromkeys(born_in(shape.position, shape.ledgers, shards), True)
-        async for items in snapshot(ledger, cuts):
+        async for items in with_logs_as_keys(ledger, snapshot(ledger, cuts)):
             here |= {int(k[len(HEADS) :]): _is_open(v) for k, v in items if k.startswith(HEADS)}
             yield Page(position, [each for each in items if not _in(_STAMPS, each)])
         saved.update(shard for shard in here if here[shard])

@@ -26,11 +26,13 @@ from stoker.blobs.names import parse_name
 from stoker.errors import Unavailable
 from stoker.host.shards.heads import decode_head, read_heads
 from stoker.host.storage.log import ROOM_BYTES
+from stoker.host.storage.merging import read_whole
 from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.reader import blobs_named, blobs_needed
 from stoker.host.storage.records import Head, HeadState, head_key, shard_prefixes
 from stoker.host.storage.uptime import STEP_MAX_S, read_uptime
 from stoker.ledger.batching import in_batches
+from stoker.ledger.frame_keys import closings, sources_key
 from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.sharding import id_in
@@ -118,7 +120,8 @@ class ShardTransfer:
             await _write(self._target, importing, {}, keys)
 
     async def _read(self, shards: Iterable[int]) -> Items:
-        return list(chain.from_iterable(await self._source.read(_ranges_of(shards))))
+        """Their logs arrive in the target as keys."""
+        return await read_whole(self._source, _ranges_of(shards))
 
     async def _copy_blobs(self, items: Items, bytes_per_s: float) -> None:
         names = sorted(set(await blobs_needed(self._source, items)) - self._copied)
@@ -191,7 +194,11 @@ def _opened(sealed: Head, shift_s: float) -> Head:
 
 
 def _ranges_of(shards: Iterable[int]) -> list[Range]:
-    return [Range.prefix(prefix) for shard in shards for prefix in shard_prefixes(shard)]
+    return [
+        span
+        for shard in shards
+        for span in (*map(Range.prefix, shard_prefixes(shard)), Range.key(sources_key(shard)))
+    ]
 
 
 async def _write(
@@ -199,6 +206,7 @@ async def _write(
 ) -> None:
     guards = [Guard(head_key(shard), value) for shard, value in found.items()]
     puts = [Put(head_key(shard), stored.encode(head)) for shard, head in heads.items()]
-    writes = [*more, *puts, *new_versions(heads.items())]
+    closed = closings(decode_head(found[shard]).owner for shard in heads)
+    writes = [*more, *puts, *closed, *new_versions(heads.items())]
     if writes and not (await ledger.txn(guards, writes)).ok:
         raise Overtaken("another host is moving the same shards")

@@ -17,6 +17,7 @@ from stoker.errors import ConfigError
 from stoker.host.core.failures import brief_failure
 from stoker.host.core.state import SessionState
 from stoker.host.shards.contents import Contents
+from stoker.host.shards.frames import trimming
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import aside, chunks
@@ -49,6 +50,7 @@ from stoker.host.storage.records import (
     spilled_in,
 )
 from stoker.host.storage.slicing import Breathe
+from stoker.host.storage.sources import NO_SOURCES, ShardSources
 from stoker.host.storage.stored import Stored
 from stoker.host.storage.usage import UsageMeter
 from stoker.ledger.interface import Items, Put, Range, Write
@@ -176,12 +178,15 @@ class Compactor:
         self._unconfirmed = False
         """Rows have been queued, and may not have landed."""
 
-    def inherit(self, found: Items, contents: Contents) -> None:
+    def inherit(self, found: Items, sources: ShardSources, contents: Contents) -> None:
         """The log as earlier owners left it. Its records must join their sessions' `uncompacted`.
         It counts for its compressed size, so a takeover is seldom followed at once by a pass."""
         self._copied, log = contents.copied, self._shard.log
         self._shard.state.unbilled.merge(contents.unbilled.items())
         self.usage.inherit_spilled(contents.spilled_bytes)
+        log.sources = sources
+        if sources.trimmed:  # The last owner was lost during a trim, and may have left keys.
+            self.trimmed, log.logged = sources.trimmed - 1, sources.trimmed
         if found:
             self.trimmed, log.logged = log_seq(found[0][0]) - 1, log_seq(found[-1][0])
             self._inherited_cuts = [log_seq(key) for key, _ in found[TRIM_KEYS::TRIM_KEYS]]
@@ -280,7 +285,11 @@ class Compactor:
         # A copy goes first, or it could bring back a session whose `Purged` had been trimmed.
         copies = [Range.prefix(aside_prefix(number, id)) for id in copied]
         spans = (*copies, *pairwise([log_prefix(number), *ends]))
-        return [BackgroundWrite([Range(*span)], BACKGROUND_WRITE_BYTES) for span in spans]
+        trims = [BackgroundWrite([Range(*span)], BACKGROUND_WRITE_BYTES) for span in spans]
+        if ends and (sources := self._shard.log.sources) not in (None, NO_SOURCES):
+            assert sources is not None
+            trims[len(copies) :] = trimming(trims[len(copies) :], sources, through)
+        return trims
 
     async def _write(self, session: SessionState, breathe: Breathe, pressed: bool) -> None:
         """Make a session's next chunk. Later records commit while this goes on."""

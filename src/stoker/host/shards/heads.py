@@ -7,20 +7,30 @@ from itertools import groupby
 
 from stoker.host.storage.owner_versions import OWNER_VERSIONS, new_versions, version_key
 from stoker.host.storage.records import HEADS, Head, head_key
+from stoker.ledger.frame_keys import closings
 from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range
 from stoker.protocol import stored
 
 VERSIONS = Range.prefix(OWNER_VERSIONS)
 TAKE_SHARDS_MAX = TXN_OPS_MAX - 1
-"""The most shards taken in one transaction, whose last write is their block's version."""
+"""The most heads and closings in one transaction, whose last write is their block's version."""
 _UNBORN = Head(0, "", 0)
 
 
-def batches(shards: Iterable[int]) -> Iterator[list[int]]:
+def batches(
+    shards: Iterable[int], owner_of: Callable[[int], str] = lambda shard: ""
+) -> Iterator[list[int]]:
+    """Each leaves room to close the logs of its shards' owners."""
     for _, block in groupby(sorted(shards), version_key):
-        numbers = list(block)
-        for start in range(0, len(numbers), TAKE_SHARDS_MAX):
-            yield numbers[start : start + TAKE_SHARDS_MAX]
+        batch, owners = list[int](), set[str]()
+        for shard in block:
+            owner = {owner_of(shard)} - {""}
+            if len(batch) + len(owners | owner) >= TAKE_SHARDS_MAX:
+                yield batch
+                batch, owners = [], set()
+            batch.append(shard)
+            owners |= owner
+        yield batch
 
 
 async def read_heads(ledger: Ledger, shards: Iterable[int]) -> dict[int, bytes]:
@@ -93,7 +103,8 @@ class Heads:
             new = {n: decode_head(value).taken_by(me) for n, value in old.items()}
             guards = [Guard(head_key(n), value) for n, value in old.items()]
             puts = [Put(head_key(n), stored.encode(head)) for n, head in new.items()]
-            if (await self._ledger.txn(guards, puts + new_versions(new.items()))).ok:
+            closed = closings(decode_head(value).owner for value in old.values())
+            if (await self._ledger.txn(guards, [*puts, *closed, *new_versions(new.items())])).ok:
                 self._observe(new)
                 return new
             found = await self._read(owners)

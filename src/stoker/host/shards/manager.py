@@ -27,6 +27,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import due_s, is_idle
+from stoker.host.shards.frames import copies_as_keys
 from stoker.host.shards.maintenance import TICK_S, ShardMaintenance
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.revoking import bindings_under, forget, kept_s, revoking
@@ -50,6 +51,9 @@ COMPACT_EVERY_S = 60.0
 """At most. Each wait is drawn at random, so that shards do not compact together."""
 PRESSED_COMPACT_S = 2.0
 """The same, while a tenant is held back for lack of space."""
+FRAMED_S_MAX = 120.0
+"""A shard that has not compacted for this long copies its pieces to keys. Its span would otherwise
+keep all of its host's frames on the members' disks."""
 SWEEP_EVERY_S = 600.0
 PRESSED_SWEEP_S = 30.0
 """Between sweeps, while garbage may be what holds a tenant back."""
@@ -99,7 +103,7 @@ class ShardManager:
         self._date_s = partial(_date_s, shard, self._uptime)
         self._compactor = Compactor(shard, self.blobs, self._date_s)
         self.recovery = Recovery(shard, ledger, self._compactor)
-        self._tended_s = runtime.now()
+        self._tended_s = self._unframed_s = runtime.now()
         self._due_s, self._sweep_s = self._after(COMPACT_EVERY_S), self._after(SWEEP_EVERY_S)
         self._sweeps_to_skip = 0
         self._hurried_s = -inf
@@ -315,7 +319,10 @@ class ShardManager:
             with self._putting_off():
                 wrote = await self._compactor.compact(self._breathe, self._space.quotas.refused)
                 self._rt.counters["folds"] += wrote
+                self._unframed_s = self._rt.now()
             await self._compactor.confirm([])
+            with self._putting_off():
+                await self._free_old_frames()
             await self._evict()  # or an ended session that is read now and then would never expire
         await self._expire()
         await self._tidy_tombstones()
@@ -330,6 +337,14 @@ class ShardManager:
             self._moved = self._moved or await self._move_chunks()
             await self._compactor.collect()
         self._tended_s = self._rt.now()
+
+    async def _free_old_frames(self) -> None:
+        log = self.shard.log
+        if self._rt.now() > self._unframed_s + FRAMED_S_MAX and log.sources and log.sources.spans:
+            writes = await copies_as_keys(self._ledger.frames, log.shard, log.sources)
+            await commit_background_writes(log, writes)
+            self._unframed_s = self._rt.now()
+            self._rt.counters["logs_copied_to_keys"] += 1
 
     @contextmanager
     def _putting_off(self) -> Iterator[None]:

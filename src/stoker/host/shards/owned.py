@@ -14,6 +14,7 @@ from stoker.host.shards.reconciler import Reconciler
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.takeover import Takeovers
 from stoker.host.storage.committer import Committer
+from stoker.host.storage.frame_writer import FrameWriter
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
 from stoker.net.commit_tick import CommitTick
@@ -37,8 +38,10 @@ class OwnedShards:
     ) -> None:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)
+        frame_log = ctx.cluster.frame_log
+        writer = FrameWriter(ctx.ledger, ctx.incarnation, ctx.counters) if frame_log else None
         self.committer = Committer(
-            ctx.ledger, ctx.errors, self._commit_tick, self._pause_s, runtime.after_commit
+            ctx.ledger, ctx.errors, self._commit_tick, self._pause_s, runtime.after_commit, writer
         )
         self.reconciler = Reconciler(runtime)
         self.takeovers = Takeovers(

@@ -213,7 +213,7 @@ class Ownership:
             with suppress(LedgerUnavailable):
                 taken.update(await heads.take({n: owners[n] for n in batch}, self._ctx.incarnation))
 
-        await asyncio.gather(*map(take, islice(batches(shards), TAKES_AT_ONCE)))
+        await asyncio.gather(*map(take, islice(batches(shards, owners.__getitem__), TAKES_AT_ONCE)))
         if taken:
             self._holder.acquire(dict(sorted(taken.items())))
         for owner, count in Counter(filter(None, map(owners.get, taken))).items():

@@ -7,7 +7,8 @@ from contextvars import copy_context
 from operator import attrgetter
 
 from stoker.containment import InternalErrors
-from stoker.host.storage.log import ROOM_BYTES, Commit, ShardLog
+from stoker.host.storage.frame_writer import RETRY_S, FrameWriter
+from stoker.host.storage.log import ROOM_BYTES, Commit, FramedCommit, ShardLog
 from stoker.host.storage.owner_versions import new_versions
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -20,7 +21,6 @@ from stoker.ledger.interface import (
 )
 from stoker.net.commit_tick import CommitTick
 
-RETRY_S = 0.02
 TXNS_A_ROUND_MAX = 24
 """A transaction has room for the guards of 50 shards. More go in others, side by side, so that a
 host whose rounds are slow does more in each. This is half of what the ledger's client sends at
@@ -28,6 +28,23 @@ once, and leaves room for beats."""
 _URGENT = attrgetter("urgent")
 
 Batch = list[tuple[ShardLog, Commit]]
+FramedBatch = list[tuple[ShardLog, Commit, FramedCommit]]
+
+
+def _framed(writer: FrameWriter, batches: list[Batch]) -> FramedBatch:
+    """The commits that go with the round's frame, if it has one. They are all that may, for as long
+    as its transaction has room for their other writes."""
+    commits = [each for batch in batches for each in batch]
+    if (open_log := writer.log) is None:
+        if any(commit.batch.items for _, commit in commits):
+            writer.want_log()
+        return []
+    framed, room = FramedBatch(), TXN_OPS_MAX - 2
+    for log, commit in commits:
+        if (rest := log.in_frame(open_log.name, open_log.tip + 1)) and len(rest.writes) <= room:
+            framed.append((log, commit, rest))
+            room -= len(rest.writes)
+    return framed if any(rest.piece for _, _, rest in framed) else []
 
 
 class Committer:
@@ -38,14 +55,17 @@ class Committer:
         tick: CommitTick,
         pause_s: Callable[[], float],
         after_commit: Callable[[], None],
+        writer: FrameWriter | None = None,
     ) -> None:
-        """`pause_s` gives the time until the next tick, or 0 if commits are not to wait for it."""
+        """`pause_s` gives the time until the next tick, or 0 if commits are not to wait for it.
+        With no `writer`, all commits go as keys."""
         self.latencies_s: deque[float] = deque(maxlen=1000)
         self._ledger = ledger
         self._errors, self._counters = errors, errors.counters
         self._tick = tick
         self._pause_s = pause_s
         self._after_commit = after_commit
+        self._writer = writer
         self._waiting: dict[ShardLog, None] = {}
         self._loop = asyncio.get_running_loop()
         self._context = copy_context()
@@ -63,6 +83,17 @@ class Committer:
                 self._ring()
 
     async def run(self) -> None:
+        if self._writer is None:
+            return await self._run_rounds()
+        opening = asyncio.create_task(
+            self._errors.keep_running("opening a log", self._writer.keep_open)
+        )
+        try:
+            await self._run_rounds()
+        finally:
+            opening.cancel()
+
+    async def _run_rounds(self) -> None:
         loop, behind = self._loop, False
         while True:
             # Results that came during a late commit may still be in their sockets.
@@ -72,7 +103,9 @@ class Committer:
             else:
                 await asyncio.sleep(0)  # What the last commit has set going comes first.
             batches, behind = self._next_batches()
-            if len(batches) > 1:
+            if self._writer and batches[0]:
+                await self._send_with_frame(self._writer, batches)
+            elif len(batches) > 1:
                 await asyncio.gather(*map(self._send, batches))
             elif batches[0]:
                 await self._send(batches[0])
@@ -80,9 +113,21 @@ class Committer:
                 continue
             behind = behind or loop.time() > self._next_tick_s
 
-    async def _send(self, batch: Batch) -> None:
+    async def _send_with_frame(self, writer: FrameWriter, batches: list[Batch]) -> None:
+        """The commits that cannot go with the round's frame go beside it, as keys."""
+        framed = _framed(writer, batches)
+        for batch in batches:
+            for _, commit in batch:
+                commit.was_sent = True
+        in_frame = {log: commit for log, commit, _ in framed}
+        rest = ([each for each in batch if each[0] not in in_frame] for batch in batches)
+        sends = [self._send(batch) for batch in rest if batch]
+        sends += [self._send([*in_frame.items()], framed)] if framed else []
+        await (sends[0] if len(sends) == 1 else asyncio.gather(*sends))
+
+    async def _send(self, batch: Batch, framed: FramedBatch | None = None) -> None:
         began = self._loop.time()
-        if await self._commit(batch):
+        if await (self._commit_frame(framed) if framed else self._commit(batch)):
             self.latencies_s.append(self._loop.time() - began)
         for log, _ in batch:
             if log.pending:
@@ -130,6 +175,25 @@ class Committer:
                 batches[-1].append((log, commit))
             self._waiting.pop(log, None)
         return batches, bool(self._waiting)
+
+    async def _commit_frame(self, framed: FramedBatch) -> bool:
+        """If it fails, its commits go as keys, whose guards tell which shards have been lost."""
+        assert self._writer is not None
+        pieces = [rest.piece for _, _, rest in framed if rest.piece]
+        guards = [guard for _, _, rest in framed for guard in rest.guards]
+        writes = [write for _, _, rest in framed for write in rest.writes]
+        try:
+            if not await self._writer.commit(pieces, guards, writes):
+                return False
+        except Exception:
+            for log, _, _ in framed:
+                log.fail(self._errors)
+            return False
+        self._counters["commits"] += 1
+        for log, commit, rest in framed:
+            commit.sources = rest.sources
+            log.committed()
+        return True
 
     async def _commit(self, batch: Batch) -> bool:
         guards: list[Guard] = []

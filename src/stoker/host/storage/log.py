@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.containment import InternalErrors
+from stoker.frames.codec import ShardPiece
 from stoker.host.storage import packing
 from stoker.host.storage.blobs import size_of
 from stoker.host.storage.files import files_added, files_in
@@ -38,6 +39,7 @@ from stoker.host.storage.records import (
     log_key,
     spilled_in,
 )
+from stoker.host.storage.sources import ShardSources
 from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key, revocation_key
@@ -63,6 +65,8 @@ class BackgroundWrite(NamedTuple):
     done: Callable[[], None] | None = None
     billed: int = 0
     """If it is a bill: what `Head.billed` becomes."""
+    sources: Callable[[ShardSources], ShardSources] | None = None
+    """How it changes the shard's sources."""
 
 
 class Commit(Struct):
@@ -84,12 +88,26 @@ class Commit(Struct):
     batch: RecordBatch
     sizes: list[float]
     """About how many of the ledger's bytes each record of the batch takes."""
+    sources: ShardSources | None = None
+    """What the shard's sources become, if it changes them."""
+    sources_write: Write | None = None
+    was_sent: bool = False
+    """From then on it goes only as keys, since a copy that went as keys may land at any time."""
 
     def fate(self, found: list[bytes | None]) -> Literal["landed", "fenced", "open"]:
         """Tell what became of the commit from the values that its guards' keys now have."""
         if found[0] not in (self.guards[0].value, self.head_guard.value):
             return "fenced"
         return "open" if found == [guard.value for guard in self.guards] else "landed"
+
+
+class FramedCommit(NamedTuple):
+    """A commit as it goes with a frame: its piece, and what is left for the ledger."""
+
+    piece: ShardPiece | None
+    guards: list[Guard]
+    writes: list[Write]
+    sources: ShardSources
 
 
 def _binding_writes(record: Rebound) -> list[Write]:
@@ -167,7 +185,9 @@ class ShardLog:
         self.applied = head.seq
         """Every record at or before this sequence number has been applied."""
         self.logged = 0
-        """The last sequence number that has had a key in the log."""
+        """The last sequence number that has had a piece in the log."""
+        self.sources: ShardSources | None = None
+        """None until a takeover has read them. Its commits go as keys until then."""
         self.grown_bytes = 0
         """The weight of the records applied since the last compaction."""
         self.written: defaultdict[str, float] = defaultdict(float)
@@ -300,11 +320,31 @@ class ShardLog:
             self._commit = self._build(room)
         return self._commit
 
+    def in_frame(self, log: str, number: int) -> FramedCommit | None:
+        """Its next commit as it would go with this frame, or None if it must go as keys."""
+        commit = self._commit
+        if commit is None or commit.was_sent or self.sources is None or self._leaving:
+            return None
+        sources, change, piece = commit.sources or self.sources, commit.sources_write, None
+        key, writes = log_key(self.shard, commit.seq), list[Write]()
+        for write in commit.writes:
+            if type(write) is Put and write.key == key:
+                piece = ShardPiece(self.shard, commit.seq, write.value)
+            elif write is not change:
+                writes.append(write)
+        if piece:
+            is_joining, sources = sources.joined != log, sources.with_piece(log, number)
+            change = sources.write(self.shard) if is_joining else change
+        writes += [change] if change else []
+        return FramedCommit(piece, commit.guards[:1] if writes else [], writes, sources)
+
     def committed(self) -> None:
         commit, self._commit = self._commit, None
         assert commit is not None
         self.head, self._head_guard = commit.head, commit.head_guard
         self.applied = commit.seq
+        if commit.sources:
+            self.sources = commit.sources
         self.gone = self.gone or not commit.head.owner
         if items := commit.batch.items:
             weights, written = commit.batch.weights, self.written
@@ -374,6 +414,11 @@ class ShardLog:
         commit.head = replace(commit.head, owner=owner, seq=commit.seq)
         if not owner and self._sealed_for is not None:
             commit.head = replace(commit.head, state="sealed", cell=self._sealed_for)
+        if not owner and self.sources:  # or its span would go on growing with the host's log
+            commit.sources = (commit.sources or self.sources)._replace(joined="")
+        if commit.sources and commit.sources != self.sources:
+            commit.sources_write = commit.sources.write(self.shard)
+            commit.writes.append(commit.sources_write)
         key, value = self._head_guard.key, stored.encode(commit.head)
         commit.head_guard = Guard(key, value)
         commit.writes.append(Put(key, value))
@@ -391,6 +436,9 @@ class ShardLog:
             size += background_write.size
             if background_write.billed:
                 commit.head = replace(commit.head, billed=background_write.billed)
+            if background_write.sources:
+                assert self.sources is not None
+                commit.sources = background_write.sources(commit.sources or self.sources)
             if background_write.done:
                 callbacks.append(background_write.done)
         return size

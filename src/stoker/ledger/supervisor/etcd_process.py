@@ -19,7 +19,6 @@ from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Log, NotYet, SupervisorReport, starters
 from stoker.ledger.supervisor.blob_counter import BlobCounter
-from stoker.ledger.supervisor.blob_process import BlobProcess, BlobSpec
 from stoker.ledger.supervisor.comparison import DataVerdict, examine
 from stoker.ledger.supervisor.folder import MemberFolder, OpenLog
 from stoker.ledger.supervisor.leadership import Leadership
@@ -27,6 +26,7 @@ from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.maintenance import Maintenance
 from stoker.ledger.supervisor.member import etcd_environment, file_bytes, url
 from stoker.ledger.supervisor.raft_membership import RaftMembership
+from stoker.ledger.supervisor.servers import ServerProcess, ServerSpec
 from stoker.ledger.supervisor.sockets import Sockets, sockets_of
 from stoker.ledger.supervisor.tail import Tail
 from stoker.ledger.supervisor.wal_reclaimer import WalReclaimer
@@ -82,8 +82,11 @@ class EtcdProcess:
         self._check_wanted = asyncio.Event()
         self._over = asyncio.Event()
         self.log = disk
-        spec = BlobSpec(self._ledger, self._member.name, str(self._folder.blobs), self._tls)
-        self.blob_server = BlobProcess(spec)
+        spec, frames = partial(ServerSpec, self._ledger, self._member.name), self._folder.frames
+        self.servers = {
+            "blob": ServerProcess("blob", spec(str(self._folder.blobs), self._tls)),
+            "frame": ServerProcess("frame", spec(str(frames), self._tls), not frames.exists()),
+        }
         self.links = Links(len(self._ledger.members))
         self.checked = False
         """Its data is known to be right, so clients may use it."""
@@ -141,7 +144,7 @@ class EtcdProcess:
         jobs: list[Callable[[], Awaitable[None]]] = [
             partial(self._await_exit, etcd),
             partial(self._tend, version, maintenance),
-            self.blob_server.run,
+            *(server.run for server in self.servers.values()),
             self._keep_counting_blob_folder,
             self._keep_checking,
             self._keep_abreast,

@@ -54,6 +54,7 @@ class MemberFolder:
         self.path = path
         self.data = path / "etcd"
         self.blobs = path / "blobs"
+        self.frames = path / "frames"
         self.learner_mark = path / "learner"
         """There from before the member gives up its seat until it is promoted."""
         self.forced_mark = self.data / "forced"

@@ -1,4 +1,4 @@
-"""Shares the supervisor's port with its blob server, so that blobs need no address of their own."""
+"""Shares the supervisor's port with its servers of blobs and frames, which so need no addresses."""
 
 import asyncio
 import contextlib
@@ -7,10 +7,15 @@ import ssl
 from collections.abc import AsyncIterator, Callable
 from typing import cast
 
-from stoker.blobs.wire import MARK
+from stoker.blobs.wire import MARK as BLOB_MARK
 from stoker.config import split_address
+from stoker.frames.wire import MARK as FRAME_MARK
 
 _FIRST_BYTE_S = 60.0
+_KINDS = {BLOB_MARK: "blob", FRAME_MARK: "frame"}
+
+HandOver = Callable[[str, socket.socket], None]
+"""It is given the kind of server that a connection is for."""
 
 
 @contextlib.asynccontextmanager
@@ -18,7 +23,7 @@ async def sharing(
     address: str,
     tls: ssl.SSLContext | None,
     http: Callable[[], asyncio.BaseProtocol],
-    hand_over: Callable[[socket.socket], None],
+    hand_over: HandOver,
 ) -> AsyncIterator[None]:
     """Listen, and sort the connections by their first byte. Raises `OSError` if it cannot."""
     loop, sorting = asyncio.get_running_loop(), set[asyncio.Task[None]]()
@@ -28,9 +33,9 @@ async def sharing(
         with accepted, contextlib.suppress(OSError):
             async with asyncio.timeout(_FIRST_BYTE_S):
                 await readable(accepted)
-            if accepted.recv(1, socket.MSG_PEEK) == MARK:
+            if kind := _KINDS.get(accepted.recv(1, socket.MSG_PEEK)):
                 accepted.recv(1)
-                hand_over(accepted)
+                hand_over(kind, accepted)
             else:
                 await asyncio.shield(serve_http(accepted.dup()))
 

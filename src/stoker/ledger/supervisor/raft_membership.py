@@ -21,6 +21,7 @@ from stoker.ledger.binary import Version
 from stoker.ledger.channel import Channel, EtcdError
 from stoker.ledger.checksums import decode
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.frame_keys import any_log_exists
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, Write
 from stoker.ledger.snapshot import OWN_PREFIX
 from stoker.ledger.supervisor import reports
@@ -228,11 +229,15 @@ class RaftMembership:
         return [each.peer_urls[0] for each in strangers]
 
     async def promote(self, member_id: int) -> None:
-        """Raises until the learner has caught up, with the blobs and with the log."""
+        """Raises until the learner has caught up, with the blobs, the frames and the log."""
         blobs = await self.ledger.blobs.hurry(self._name)
         channel, listing = await self._members()
-        if not blobs.caught_up_with(name for at, name in self._names.items() if _at(at, listing)):
+        seated = {name for at, name in self._names.items() if _at(at, listing)}
+        if not blobs.caught_up_with(seated):
             raise LedgerUnavailable("it has yet to copy the blobs")
+        has_frames = await any_log_exists(self.ledger)
+        if has_frames and seated & {*(await self.ledger.frames.state_of(self._name)).awaited}:
+            raise LedgerUnavailable("it has yet to copy the frames")
         if await self._propose_fate(member_id, _PROMOTED) == _EVICTED:
             await self._evict(channel, member_id)  # Its etcd then exits, and it joins anew.
             raise LedgerUnavailable("another member has taken its turn")

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
 from urllib.parse import quote
@@ -16,7 +15,7 @@ from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
 from stoker.ledger.supervisor.admission import SupervisorReport
 from stoker.ledger.supervisor.member import url
-from stoker.ledger.supervisor.port import sharing
+from stoker.ledger.supervisor.port import HandOver, sharing
 from stoker.ledger.tls import member_context
 from stoker.ledger.vetting import same_ledger
 from stoker.net.tls import server_context
@@ -44,7 +43,7 @@ async def serving(
     report: Callable[[], SupervisorReport | None],
     check_soon: Callable[[], None],
     tokens: Callable[[], dict[str, bytes] | None],
-    serve_blobs: Callable[[socket.socket], None] = lambda accepted: None,
+    hand_over: HandOver = lambda kind, accepted: None,
     on_objection: Callable[[str], None] = lambda name: None,
 ) -> AsyncIterator[None]:
     """`tokens` gives the place for other members' tokens, or None while it can be no witness."""
@@ -87,7 +86,7 @@ async def serving(
         stack.push_async_callback(runner.cleanup)
         assert runner.server is not None
         context = server_context(tls) if tls else None
-        port = sharing(member.supervisor, context, runner.server, serve_blobs)
+        port = sharing(member.supervisor, context, runner.server, hand_over)
         try:
             await stack.enter_async_context(port)
         except OSError as error:

@@ -105,7 +105,7 @@ class Supervisor:
         self._vet_etcd()
         coarsen_timers()
         self._folder.prepare()
-        answers = self._report, self._check_soon, self._tokens, self._serve_blobs
+        answers = self._report, self._check_soon, self._tokens, self._hand_over
         async with reports.serving(self._member, self._tls, *answers, self._hear_objection):
             running = asyncio.create_task(self._keep_running())
             try:
@@ -172,9 +172,9 @@ class Supervisor:
         if self._run:
             self._run.hear_objection(name)
 
-    def _serve_blobs(self, accepted: socket.socket) -> None:
+    def _hand_over(self, kind: str, accepted: socket.socket) -> None:
         if self._run:
-            self._run.blob_server.hand_over(accepted)
+            self._run.servers[kind].hand_over(accepted)
 
     def _tokens(self) -> dict[str, bytes] | None:
         """Only a member whose log has forgotten nothing is a witness."""

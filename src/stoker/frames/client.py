@@ -1,0 +1,142 @@
+"""Frames on the disks of a ledger's members, as a client sees them.
+
+An append goes to every member, and counts once a majority has synced it. A read needs each frame
+from any one member, since a frame's name has only ever had one content.
+"""
+
+import asyncio
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from math import inf
+from typing import NamedTuple
+
+from stoker.blobs.calls import member_timeout
+from stoker.frames import codec, runs
+from stoker.frames.codec import Frame, ShardPiece
+from stoker.frames.messages import (
+    AppendFrame,
+    DescribeFrames,
+    FrameAnswer,
+    FrameRequest,
+    FrameServerLink,
+    FramesUnavailable,
+    JournalState,
+    PinFrames,
+    ReadPieces,
+)
+from stoker.frames.runs import Runs
+
+APPEND_S = 1.0
+CONFIRM_S = 2.0
+"""Later confirmations do not count, even if this process was the slow one. By then a member that
+confirmed at once may have lost its disk, and have copied from the others too early to get it."""
+_READ_S = 5.0
+_HEDGE_S = 0.1
+"""A read asks the next member too, if it has had no answer for this long."""
+
+
+class PiecesRead(NamedTuple):
+    pieces: list[tuple[int, ShardPiece]]
+    """Each with the number of its frame."""
+    missing: Runs
+    """The frames that no member has given. They may hold pieces of any of the shards."""
+
+
+async def ask(
+    member: FrameServerLink, request: FrameRequest, timeout_s: float = _READ_S
+) -> FrameAnswer:
+    """Raises `FramesUnavailable`."""
+    try:
+        async with member_timeout(timeout_s):
+            answer = await asyncio.shield(member.send(request))
+    except TimeoutError:
+        raise FramesUnavailable(f"{member.name} did not answer in time") from None
+    if answer.error:
+        raise FramesUnavailable(f"{member.name}: {answer.error}")
+    return answer
+
+
+class Frames:
+    """With no members, as beside SQLite, it is never writable. Reads start with the first."""
+
+    def __init__(self, members: Sequence[FrameServerLink] = ()) -> None:
+        self._members = list(members)
+        self._majority = len(members) // 2 + 1
+
+    async def append(self, frame: Frame) -> None:
+        """Return once a majority has synced it, or raise `FramesUnavailable`."""
+        await self._from_majority(AppendFrame(codec.encode(frame)), CONFIRM_S)
+
+    async def pin(self) -> None:
+        """Keep the frames that are needed now for `PIN_S`. A backup repeats this while it reads."""
+        await self._from_majority(PinFrames())
+
+    async def is_writable(self) -> bool:
+        with suppress(FramesUnavailable):
+            await self._from_majority(DescribeFrames())
+            return True
+        return False
+
+    async def state_of(self, name: str) -> JournalState:
+        member = next(each for each in self._members if each.name == name)
+        state = (await ask(member, DescribeFrames())).state
+        assert state is not None
+        return state
+
+    async def _from_majority(self, request: FrameRequest, within_s: float = inf) -> None:
+        """The other members' answers are not waited for. They fill their own gaps."""
+        loop = asyncio.get_running_loop()
+        decided: asyncio.Future[None] = loop.create_future()
+        errors, confirmed, deadline = list[str](), 0, loop.time() + within_s
+
+        def on_answer(sent: asyncio.Future[FrameAnswer]) -> None:
+            nonlocal confirmed
+            answer = FrameAnswer("it was cancelled") if sent.cancelled() else sent.result()
+            if answer.error or (answer.state and not answer.state.has_room):
+                errors.append(answer.error or "it has no room")
+            elif loop.time() > deadline:
+                errors.append("its answer came too late")
+            else:
+                confirmed += 1
+            is_hopeless = len(self._members) - len(errors) < self._majority
+            if (confirmed >= self._majority or is_hopeless) and not decided.done():
+                decided.set_result(None)
+
+        for member in self._members:
+            member.send(request).add_done_callback(on_answer)
+        if self._members:
+            with suppress(TimeoutError):
+                async with member_timeout(APPEND_S):
+                    await decided
+        if confirmed < self._majority:
+            cause = "; ".join(errors) or "too few answered in time"
+            raise FramesUnavailable(f"no majority of the frame servers confirmed: {cause}")
+
+    async def read(self, log: str, wanted: Runs, shards: Collection[int]) -> PiecesRead:
+        """These shards' pieces in these frames of a log."""
+        pieces: list[tuple[int, ShardPiece]] = []
+        while wanted and (answer := await self._read_some(ReadPieces(log, wanted, [*shards]))):
+            pieces += answer.pieces
+            wanted = runs.without(wanted, answer.runs)
+        return PiecesRead(pieces, wanted)
+
+    async def _read_some(self, request: ReadPieces) -> FrameAnswer | None:
+        """The first answer that covers any of the frames. Its member is asked first next time."""
+        unasked = self._members[::-1]
+        asked: dict[asyncio.Future[FrameAnswer], FrameServerLink] = {}
+        while unasked or asked:
+            if unasked:
+                member = unasked.pop()
+                asked[member.send(request)] = member
+            with suppress(TimeoutError):
+                async with member_timeout(_HEDGE_S if unasked else _READ_S):
+                    await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+            if not (answered := [sent for sent in asked if sent.done()]) and not unasked:
+                break
+            for sent in answered:
+                member = asked.pop(sent)
+                if (answer := sent.result()).runs:
+                    self._members.remove(member)
+                    self._members.insert(0, member)
+                    return answer
+        return None

@@ -1,0 +1,34 @@
+"""Which frames a member must keep, by one snapshot of its own copy of the ledger."""
+
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+from stoker.frames import runs
+from stoker.frames.runs import ENDLESS, Runs
+
+
+class Needs(NamedTuple):
+    """A frame that is not needed never will be, so an old snapshot errs only towards keeping."""
+
+    revision: int
+    tips: Mapping[str, int]
+    named: Mapping[str, Runs]
+    """By log: the frames that some shard's sources name."""
+    open_logs: frozenset[str]
+
+    def of(self, log: str, birth: int) -> Runs:
+        if (tip := self.tips.get(log)) is None:
+            return [] if birth <= self.revision else [(1, ENDLESS)]
+        return runs.union([*self.named.get(log, ()), (tip + 1, ENDLESS)])
+
+
+EVERYTHING = Needs(0, {}, {}, frozenset())
+
+
+class MemberLedger(Protocol):
+    """The ledger as a frame server uses it. Calls raise `Unavailable`."""
+
+    async def needs(self) -> Needs: ...
+
+    async def forget(self, log: str, seen: Needs) -> None:
+        """Delete the tip of a log that no shard named, unless it has moved since."""

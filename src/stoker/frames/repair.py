@@ -1,0 +1,115 @@
+"""Copying the frames that other members have and this one lacks.
+
+The same rounds fill a running member's gaps and an empty member's disk. A round copies from all
+peers at once, newest frames first. Each peer has one request at a time, and a rest after it.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from itertools import islice
+
+from stoker.frames import runs
+from stoker.frames.client import CONFIRM_S, ask
+from stoker.frames.journal import Journal
+from stoker.frames.messages import (
+    CopyFrames,
+    FrameServerLink,
+    FramesUnavailable,
+    HeldFrames,
+    ListFrames,
+)
+from stoker.frames.needs import Needs
+from stoker.frames.runs import Runs
+
+ROUND_GAP_S = 0.5
+_ARRIVAL_S = 0.1
+"""What another member has only just been sent is probably on its way here too."""
+_LISTING_S = 2.0
+_FRAMES_A_COPY = 200
+_REST_SHARE = 0.25
+"""Of the time that a copy took. So a peer that is busy with live work is asked less."""
+
+
+class Repair:
+    def __init__(
+        self, journal: Journal, peers: Sequence[FrameServerLink], needs: Callable[[], Needs]
+    ) -> None:
+        self.copied = self.lacking = 0
+        self._journal = journal
+        self._peers = peers
+        self._clock = asyncio.get_running_loop().time
+        self._settled_s = self._clock() + 1.1 * CONFIRM_S
+        """By then each frame that an earlier disk confirmed has its majority, or never will."""
+        self._needs = needs
+        self._uncopied = [peer.name for peer in peers]
+        self._asked: dict[str, Runs] = {}
+        """By log: the frames that are on their way from some peer."""
+        self._lacks: dict[str, int] = {}
+
+    @property
+    def awaited(self) -> list[str]:
+        """With this member they would make a majority, which may have confirmed a frame alone."""
+        return list(self._uncopied) if 2 * len(self._uncopied) >= len(self._peers) else []
+
+    async def run(self) -> None:
+        await self._journal.loaded.wait()
+        async with asyncio.TaskGroup() as tasks:
+            for peer in self._peers:
+                tasks.create_task(self._follow(peer))
+
+    async def _follow(self, peer: FrameServerLink) -> None:
+        while True:
+            with suppress(FramesUnavailable):
+                counts = self._clock() > self._settled_s
+                listed = (await ask(peer, ListFrames(), _LISTING_S)).logs
+                await self._copy_all(peer, listed)
+                if counts and peer.name in self._uncopied:
+                    self._uncopied.remove(peer.name)
+            await asyncio.sleep(ROUND_GAP_S)
+
+    async def _copy_all(self, peer: FrameServerLink, listed: dict[str, HeldFrames]) -> None:
+        """Return once this member has each of those frames that is needed and that the peer can
+        still read. The logs take turns, so that the newest frames of all come first."""
+        pause_s = _ARRIVAL_S
+        while wanted := [log for log, held in listed.items() if self._wanted(log, held)]:
+            self._note(peer, sum(runs.count(self._wanted(log, listed[log])) for log in wanted))
+            await asyncio.sleep(pause_s)
+            pause_s = _ARRIVAL_S
+            for log in wanted:
+                unasked = runs.without(self._wanted(log, listed[log]), self._asked.get(log, []))
+                if batch := runs.of_numbers(islice(runs.newest_first(unasked), _FRAMES_A_COPY)):
+                    pause_s = 0.0
+                    if not await self._copy(peer, log, batch):
+                        listed[log].runs = runs.without(listed[log].runs, batch)
+        self._note(peer, 0)
+
+    def _wanted(self, log: str, held: HeldFrames) -> Runs:
+        lacking = runs.without(held.runs, self._journal.runs_of(log))
+        return lacking and runs.intersection(lacking, self._needs().of(log, held.birth))
+
+    def _note(self, peer: FrameServerLink, lacking: int) -> None:
+        self._lacks[peer.name] = lacking
+        self.lacking = max(self._lacks.values())
+
+    async def _copy(self, peer: FrameServerLink, log: str, batch: Runs) -> bool:
+        """Returns whether the peer still had any of them."""
+        if not self._journal.has_room:
+            raise FramesUnavailable("this member has no room")
+        loop = asyncio.get_running_loop()
+        self._asked[log] = runs.union([*self._asked.get(log, ()), *batch])
+        try:
+            began = loop.time()
+            frames = (await ask(peer, CopyFrames(log, batch))).frames
+            rest_s = _REST_SHARE * (loop.time() - began)
+            if frames:
+                synced: asyncio.Future[str] = loop.create_future()
+                self._journal.append(frames, synced.set_result)
+                if trouble := await asyncio.shield(synced):
+                    raise FramesUnavailable(trouble)
+        finally:
+            if left := runs.without(self._asked.pop(log), batch):
+                self._asked[log] = left
+        self.copied += len(frames)
+        await asyncio.sleep(rest_s)
+        return bool(frames)

@@ -1,0 +1,54 @@
+"""The supervisor's child that serves the member's frames.
+
+Every commit waits for it, so it does not share an interpreter with the blob server.
+"""
+
+import asyncio
+from pathlib import Path
+
+from stoker.frames.needs import Needs
+from stoker.frames.segments import DiskSegments
+from stoker.frames.server import FrameServer
+from stoker.frames.wire import serve_connection
+from stoker.ledger.channel import Channel
+from stoker.ledger.checksums import unseal
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.frame_keys import FRAME_KEYS, forget_log, needs_in
+from stoker.ledger.member_frames import frame_servers
+from stoker.ledger.supervisor.servers import ServerSpec, connections, main
+from stoker.ledger.wire import etcd_pb2 as pb
+from stoker.net.tls import server_context
+
+_TIMEOUT_S = 10.0
+
+
+class _OwnLedger:
+    def __init__(self, spec: ServerSpec) -> None:
+        (member,) = (each for each in spec.ledger.members if each.name == spec.member)
+        self._own = Channel(member.client, spec.tls)
+        self._ledger = EtcdLedger(spec.ledger, spec.tls, unchecked=True)
+
+    async def needs(self) -> Needs:
+        """One range is one snapshot, and a learner answers it too."""
+        request = pb.RangeRequest(key=FRAME_KEYS.start, range_end=FRAME_KEYS.end, serializable=True)
+        reply = await self._own.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
+        items = [(each.key, unseal(each.key, each.value)) for each in reply.kvs]
+        return needs_in(items, reply.header.revision)
+
+    async def forget(self, log: str, seen: Needs) -> None:
+        await forget_log(self._ledger, log, seen)
+
+
+async def _serve(spec: ServerSpec) -> None:
+    peers = [each for each in frame_servers(spec.ledger, spec.tls) if each.name != spec.member]
+    server = FrameServer(DiskSegments(Path(spec.folder)), peers, _OwnLedger(spec))
+    greeting = [member.peer for member in spec.ledger.members]
+    tls = server_context(spec.tls) if spec.tls else None
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(server.run())
+        async for accepted in connections():
+            tasks.create_task(serve_connection(accepted, tls, greeting, server.handle))
+
+
+if __name__ == "__main__":
+    main(_serve)
