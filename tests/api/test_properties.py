@@ -10,9 +10,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stoker.api import checks
-from stoker.api.bodies import Emitted, ErrorBody
+from stoker.api.bodies import Emitted, ErrorBody, TextCursor
 from stoker.api.routes import ROUTES
-from stoker.api.streams import EventStreamDecoder, encode_frames
+from stoker.api.streams import EventStreamDecoder, FrameWriter
 from stoker.client import Client, Provisional
 from stoker.errors import TooLarge
 from tests.api.rig import running_aside
@@ -48,14 +48,15 @@ def test_nesting_is_measured_as_a_parser_would(value, wraps, key):
 def test_frames_survive_any_chunking(emitted, text, size):
     raws = [msgspec.Raw(json.dumps(value, indent=1).encode()) for value in emitted]
     items = [Emitted(seq, 0.0, raw) for seq, raw in enumerate(raws, 1)]
-    batches = items, [], [Provisional("0.1", 0, text)]
-    data = b"".join(encode_frames(batch, "5be1c0a7d3") for batch in batches)
+    pieces = [Provisional("0.1", 0, text), Provisional("0.2", 0, "")]
+    batches = items, [], [*pieces, TextCursor("1,0.1:2:3")]
+    data = b"".join(map(FrameWriter("5be1c0a7d3").encode, batches))
     decoder = EventStreamDecoder()
-    *events, tokens = [
+    *events, first, second, cursor = [
         item for at in range(0, len(data), size) for item in decoder.feed(data[at : at + size])
     ]
     assert [json.loads(bytes(event.value)) for event in events] == emitted
-    assert tokens.text == text
+    assert [first, second, cursor] == batches[-1]
 
 
 @pytest.fixture(scope="module")

@@ -6,7 +6,7 @@ import aiohttp
 import msgspec
 import pytest
 
-from stoker.api import routes
+from stoker.api import viewers
 from stoker.api.budget import FREE_BYTES, Reservation
 from stoker.host.serving.forwarding import _told
 from stoker.protocol import requests as rq
@@ -24,7 +24,7 @@ async def test_a_stream_does_not_go_on_in_the_next_session(http, monkeypatch):
     await http.put(PATH, json={"agent": "echo"})
     await http.put(f"{PATH}/messages/1", json="first")
     page = await (await http.get(f"{PATH}/events?wait_s=30")).json()
-    write, reused = routes.write, []
+    write, reused = viewers.write, []
 
     async def write_slowly(*args):
         await write(*args)
@@ -32,7 +32,7 @@ async def test_a_stream_does_not_go_on_in_the_next_session(http, monkeypatch):
             reused.append(await http.delete(PATH))
             await http.put(PATH + await fresh(http), json={"agent": "count", "args": {"to": 4}})
 
-    monkeypatch.setattr(routes, "write", write_slowly)
+    monkeypatch.setattr(viewers, "write", write_slowly)
     response = await http.get(f"{PATH}/stream")
     lines = re.findall(r"^(?:id|event): .*", await response.text(), re.MULTILINE)
     last_seen = f"1@{page['status']['generation']}@{page['events'][0]['at']}"

@@ -3,7 +3,7 @@
 from collections import Counter
 from random import Random
 
-from stoker.control.effects import AbortJob, SendMessage, StartJob
+from stoker.control.effects import AbortJob, SendMessage, SendText, StartJob
 from stoker.control.switchboard import Switchboard
 from stoker.membership import EnrolledNode
 from stoker.policy.base import BaseScheduler
@@ -115,6 +115,8 @@ class Rig:
                 effect = board.outbox.popleft()
                 if isinstance(effect, SendMessage):
                     self.wire.append((name, effect.address, effect.message))
+                elif isinstance(effect, SendText):
+                    self.wire.append((name, effect.address, effect.tokens))
                 else:
                     if isinstance(effect, StartJob):  # as it is when an engine reads it
                         effect.messages = effect.messages[:]

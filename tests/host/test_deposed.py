@@ -68,13 +68,13 @@ async def test_a_deposed_host_does_not_give_the_result_of_a_deleted_session(c):
 @simulated(hosts=3, shards=6)
 async def test_a_deposed_host_shows_no_events_along_with_its_tokens(c):
     id, deposed = id_on(c, "host-0"), c.hosts["host-0"]
-    await turn(await c.user.open("mirror", id=id, stream=True), "old")
-    session = deposed._rt.shards[shard_of(id, c.config.shards)].sessions[id]
-    session.provisional.append(rq.Provisional("0.9", 0, "tokens"))
+    await turn(await c.user.open("talker", id=id, stream=True), "old")
+    reading = rq.ReadEvents(id, None, 0, 0, "0")
+    assert (await deposed.ask(reading)).live.pieces
     with c.network.cut(["host-0"], [LEDGER]):
         await taken_over(c, id)
         await c.hosts["host-1"].ask(rq.Close(id, None, delete=True))
-        assert isinstance(await outcome(deposed, rq.ReadEvents(id, None, 0, 0, 1)), Unavailable)
+        assert isinstance(await outcome(deposed, reading), Unavailable)
 
 
 @simulated(hosts=3, shards=6)

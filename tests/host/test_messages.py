@@ -50,12 +50,12 @@ async def test_reasoning_and_tool_calls_reach_a_client_in_order_and_at_once(c, m
     complete = Parrot.complete
     monkeypatch.setattr(Parrot, "complete", streaming)
     session = await c.user.open("talker")
-    await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, 0))
+    await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, ""))
     await session.send("one")
     await asyncio.sleep(2)
-    page = await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, 0))
-    assert [piece.delta for piece in page.provisional] == deltas
-    assert [piece.offset for piece in page.provisional] == [0, 2, 4, 6]
+    page = await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, ""))
+    assert [piece.delta for piece in page.live.pieces] == deltas
+    assert [piece.offset for piece in page.live.pieces] == [0, 2, 4, 6]
 
 
 @simulated()
@@ -69,14 +69,14 @@ async def test_a_new_stream_is_shown_only_the_tokens_of_steps_under_way(c, monke
 
     async def tokens(cursor):
         page = await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, cursor))
-        return [piece.text for piece in page.provisional], page.tokens_cursor
+        return [piece.text for piece in page.live.pieces], page.live.cursor
 
     monkeypatch.setattr(Parrot, "complete", streaming)
     session = await c.user.open("talker")
-    _, early = await tokens(0)
+    _, early = await tokens("")
     await turn(session, "one")
-    assert (await tokens(0))[0] == []
+    assert (await tokens(""))[0] == []
     await session.send("two")
     await asyncio.sleep(2)
-    assert (await tokens(0))[0] == ["of 4 messages"]
-    assert (await tokens(early))[0] == ["of 2 messages", "of 4 messages"]
+    assert (await tokens(""))[0] == ["of 4 messages"]
+    assert (await tokens(early))[0] == ["2:one@1", "of 4 messages"]

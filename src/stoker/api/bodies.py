@@ -128,7 +128,15 @@ Body = (
     | Drained
     | OperationReply
 )
-StreamItem = Emitted | Provisional | Status
+
+
+class TextCursor(Struct, gc=False):
+    """Follows the pieces of live text that it covers. A stream can be resumed from it."""
+
+    value: str
+
+
+StreamItem = Emitted | Provisional | TextCursor | Status
 """A `Status` is the last item of a stream: the session has stopped, and all its events are sent."""
 
 STREAM_ITEMS: dict[bytes, type[StreamItem]] = {

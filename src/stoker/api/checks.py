@@ -13,6 +13,7 @@ from stoker.workflow.encoding.nesting import nests_deeper
 DEFAULT_TENANT = "default"
 NESTING_MAX = 64
 PAGE_SESSIONS_MAX = 5000
+CHOSEN_AGENTS_MAX = 64
 WAIT_MAX_S = 60.0
 QUESTION_PATTERN = "[1-9][0-9]{0,14}"
 NAME_PATTERN = rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}"
@@ -71,6 +72,16 @@ def is_quick_to_parse(json: bytes) -> bool:
     escapes = marks.count(b"\\")
     weight = len(json) + ESCAPE_BYTES * escapes + ITEM_BYTES * (len(marks) - escapes)
     return weight <= QUICK_BYTES_MAX
+
+
+def check_agents(names: str) -> tuple[str, ...]:
+    """Read a viewer's choice of agents' paths and labels, which has commas between them."""
+    chosen = tuple(dict.fromkeys(names.split(","))) if names else ()
+    if "" in chosen or len(chosen) > CHOSEN_AGENTS_MAX:
+        raise BadRequest(f"`agents` must have 1 to {CHOSEN_AGENTS_MAX} paths or labels, none empty")
+    if not names.isprintable():
+        raise BadRequest("`agents` must be printable text")
+    return chosen
 
 
 def check_question(seq: object) -> int:

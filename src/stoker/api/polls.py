@@ -33,11 +33,11 @@ class SharedPolls:
     async def ask(self, sessions: rq.Sessions, tenant: str, poll: Poll, stream: bool) -> rq.Reply:
         """A `stream` takes the reply to another's poll. Any other request must not be answered
         with a state from before it came, so it asks for itself once there is news."""
-        cursors = (
-            (poll.after, poll.cursor_at, poll.tokens_after)
-            if isinstance(poll, rq.ReadEvents)
-            else None
-        )
+        cursors = None
+        if isinstance(poll, rq.ReadEvents):
+            if poll.listener is not None:  # It is its viewer's own subscription.
+                return await sessions.ask(poll)
+            cursors = poll.after, poll.cursor_at
         key = (
             tenant,
             rq.CREDENTIAL.get(),

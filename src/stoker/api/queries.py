@@ -25,6 +25,13 @@ Generation = Annotated[
     str,
     Meta(description="Find no other session that has this id.", pattern=_whole("[0-9a-f]{10,26}|")),
 ]
+TextCursor = Annotated[
+    str,
+    Meta(
+        description="The live text already seen: what follows the third `@` of the last `id`.",
+        pattern=_whole("[0-9a-f]{1,20}(,([0-9]{1,12}[.])+[0-9]{1,12}:[0-9]{1,15}:[0-9a-f]{1,8})*|"),
+    ),
+]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_MAX_S, description="How long to wait for news.")]
 
 
@@ -76,7 +83,12 @@ class Dropping(OfSession, kw_only=True):
 
 class Following(OfSession):
     after: Cursor = 0
-    tokens: Annotated[bool, Meta(description="Also send provisional model output.")] = False
+    tokens: Annotated[bool, Meta(description="Also send live text.")] = False
+    tokens_after: TextCursor = ""
+    agents: Annotated[
+        str,
+        Meta(description="Only the text of these agents' paths or labels, with commas between."),
+    ] = ""
 
 
 class ListQuery(Scoped):

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Container
-from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
@@ -13,6 +13,7 @@ from stoker.api import bodies, queries
 from stoker.api.access import CALLER
 from stoker.api.budget import FREE_BYTES
 from stoker.api.checks import (
+    check_agents,
     check_message,
     check_name,
     check_question,
@@ -28,19 +29,11 @@ from stoker.api.exchange import (
     refuse_fields,
     reply,
     reply_encoded,
-    write,
 )
 from stoker.api.polls import SharedPolls
-from stoker.api.streams import (
-    DELETED,
-    DELETED_ID,
-    EVENT_AT_HEADER,
-    GENERATION_HEADER,
-    STREAM_HEADERS,
-    advance,
-    encode_frames,
-)
-from stoker.errors import NotFound, StokerError
+from stoker.api.streams import DELETED_ID, EVENT_AT_HEADER
+from stoker.api.viewers import EventStream
+from stoker.errors import NotFound
 from stoker.observe.overview import Overview
 from stoker.observe.watch import OverviewCache
 from stoker.protocol import requests
@@ -301,39 +294,18 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     if last_seen := request.headers.get("Last-Event-ID"):
         after, _, rest = last_seen.partition("@")
         generation, _, at = rest.partition("@")
+        at, _, text = at.partition("@")
         cursor_at = queries.read_time(at)
         if last_seen == DELETED_ID or (generation and query.generation not in ("", generation)):
             raise NotFound("the session that this stream followed has been deleted")
         generation = generation or query.generation
-        query = queries.read_query(request, queries.Following, after=after, generation=generation)
-    tokens_after = 0 if query.tokens else None
-    response = web.StreamResponse(headers=STREAM_HEADERS)
-
-    async def relay(question: requests.ReadEvents) -> requests.ReadEvents | None:
-        answer, values = await _ask(request, question, stream=True)
-        batch, following = advance(question, answer)
-        assert isinstance(answer, requests.Events)
-        if not response.prepared:
-            response.headers[GENERATION_HEADER] = answer.status.generation
-            await response.prepare(request)
-        frames = encode_frames(batch, answer.status.generation)
-        await write(request, response, *bodies.attach_values(frames, values))
-        request[ROOM].hold(0)
-        if len(batch) > 1 or values:
-            await asyncio.sleep(0)  # Catching up on an ended session need not wait for anything.
-        return following
-
-    # Until something is sent, an error can have its own status.
-    first = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
-    first.cursor_at = cursor_at
-    question = await relay(_pinned(request, first, query))
-    with suppress(StokerError):
-        try:
-            while question:
-                question = await relay(question)
-        except NotFound:
-            await write(request, response, DELETED)
-    return response
+        resumed = {"after": after, "generation": generation, "tokens_after": text}
+        query = queries.read_query(request, queries.Following, **resumed)
+    first = requests.ReadEvents(*_session(request, query), query.after, cursor_at=cursor_at)
+    if query.tokens:
+        first.tokens_after, first.agents = query.tokens_after, check_agents(query.agents)
+    stream = EventStream(request, partial(_ask, request, stream=True))
+    return await stream.serve(_pinned(request, first, query))
 
 
 @_route("POST /v1/sessions/{id}/cancel", queries.OfSession, bodies.Status)

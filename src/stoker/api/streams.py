@@ -1,5 +1,6 @@
 """A session's events as a stream, and that stream as server-sent events."""
 
+import asyncio
 from collections.abc import AsyncGenerator, Iterable
 
 import msgspec
@@ -9,11 +10,13 @@ from stoker.api.bodies import (
     STREAM_ITEMS,
     Emitted,
     StreamItem,
+    TextCursor,
     on_one_line,
     present_events,
     present_status,
 )
-from stoker.protocol.requests import Events, ReadEvents, Reply, Sessions
+from stoker.api.live import TextReader, update_in
+from stoker.protocol.requests import Events, LiveUpdate, Provisional, ReadEvents, Reply, Sessions
 
 HEARTBEAT_S = 30.0
 """A quiet stream carries a comment this often, which keeps proxies from closing it."""
@@ -31,7 +34,23 @@ DELETED_ID = "deleted"
 DELETED = b"event: deleted\nid: %b\ndata: {}\n\n" % DELETED_ID.encode()
 """It has an id so that a reader which reconnects by itself does not go on in the next session."""
 
+CURSOR_CHARS_MAX = 4000
+"""It must fit in a header. The calls that it leaves out start over if the stream is resumed."""
+_PUSHED_MAX = 1000
+_MORE = b":more\n"
+"""Marks a piece that only the `id` of a later one covers."""
+
+_encode = msgspec.json.Encoder().encode
+_DECODERS = {name: msgspec.json.Decoder(kind).decode for name, kind in STREAM_ITEMS.items()}
 _NAMES = {kind: name for name, kind in STREAM_ITEMS.items()}
+
+
+def items_of(update: LiveUpdate | None) -> list[StreamItem]:
+    if update is None:
+        return []
+    if len(cursor := update.cursor) > CURSOR_CHARS_MAX:
+        cursor = cursor[:CURSOR_CHARS_MAX].rpartition(",")[0]
+    return [*update.pieces, TextCursor(cursor)]
 
 
 def advance(request: ReadEvents, reply: Reply) -> tuple[list[StreamItem], ReadEvents | None]:
@@ -39,16 +58,14 @@ def advance(request: ReadEvents, reply: Reply) -> tuple[list[StreamItem], ReadEv
     assert isinstance(reply, Events)
     after = reply.events[-1].seq if reply.events else request.after
     status = present_status(reply.status)
-    batch: list[StreamItem] = [*reply.provisional, *present_events(reply)]
+    batch: list[StreamItem] = [*items_of(reply.live), *present_events(reply)]
     if status.stopped and after >= status.events:
         return [*batch, status], None
-    tokens_after = None if request.tokens_after is None else reply.tokens_cursor
     return batch, replace(
         request,
         after=after,
         cursor_at=reply.events[-1].at if reply.events else request.cursor_at,
         wait_s=HEARTBEAT_S,
-        tokens_after=tokens_after,
         generation=request.generation or status.generation,
     )
 
@@ -56,28 +73,78 @@ def advance(request: ReadEvents, reply: Reply) -> tuple[list[StreamItem], ReadEv
 async def follow(sessions: Sessions, first: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
     """Yield batches: the first at once, and an empty one for each heartbeat."""
     request: ReadEvents | None = first
+    if first.tokens_after is None:
+        while request:
+            batch, request = advance(request, await sessions.ask(request))
+            yield batch
+        return
+    pushed, news = list[StreamItem](), asyncio.Event()
+
+    def show(update: LiveUpdate) -> bool:
+        if has_room := len(pushed) < _PUSHED_MAX:
+            pushed.extend(items_of(update))
+            news.set()
+        return has_room
+
+    reader = TextReader(first.tokens_after, show)
     while request:
-        batch, request = advance(request, await sessions.ask(request))
+        poll = asyncio.ensure_future(reader.poll(sessions.ask, request, update_in))
+        poll.add_done_callback(lambda _: news.set())
+        try:
+            while pushed or not poll.done():
+                if pushed:
+                    batch, pushed[:] = pushed[:], []
+                    yield batch
+                else:
+                    await news.wait()
+                    news.clear()
+        finally:
+            if not poll.cancel() and not poll.cancelled():
+                poll.exception()  # If the reader has left, nobody else looks at it.
+        batch, request = advance(request, poll.result())
         yield batch
 
 
-def encode_frames(items: Iterable[StreamItem], generation: str) -> bytes:
-    """An event's id has its generation and time, so a stream resumes after no other event."""
-    frames: list[bytes] = []
-    for item in items:
-        data = on_one_line(msgspec.json.encode(item))  # A line break would end the field.
-        cursor = b""
-        if isinstance(item, Emitted):
-            cursor = b"id: %d@%b@%r\n" % (item.seq, generation.encode(), item.at)
-        frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], cursor), data, b"\n\n"
-    return b"".join(frames) or HEARTBEAT
+class FrameWriter:
+    """An `id` names the last event, with its generation and time, so a stream resumes after no
+    other event. On a stream with live text, the text's cursor follows."""
+
+    __slots__ = ("_event", "_generation", "_text")
+
+    def __init__(self, generation: str, after: int = 0, at: float = 0.0) -> None:
+        self._generation, self._text = generation.encode(), b""
+        self._event = b"%d@%b@%r" % (after, self._generation, at)
+
+    def encode(self, items: Iterable[StreamItem]) -> bytes:
+        frames: list[bytes] = []
+        piece = b""
+        for item in items:
+            if type(item) is Provisional:
+                if piece:
+                    frames.append(b"event: tokens\n%bdata: %b\n\n" % (_MORE, piece))
+                piece = _encode(item)
+            elif type(item) is TextCursor:
+                self._text = b"@" + item.value.encode()
+                if piece:
+                    id = self._event + self._text
+                    frames.append(b"event: tokens\nid: %b\ndata: %b\n\n" % (id, piece))
+                piece = b""
+            else:
+                data, id = on_one_line(_encode(item)), b""  # A line break would end the field.
+                if type(item) is Emitted:
+                    self._event = b"%d@%b@%r" % (item.seq, self._generation, item.at)
+                    id = b"id: %b%b\n" % (self._event, self._text)
+                frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], id), data, b"\n\n"
+        return b"".join(frames) or HEARTBEAT
 
 
 class EventStreamDecoder:
-    """Reads what `encode_frames` wrote, however it was cut into chunks."""
+    """Reads what a `FrameWriter` wrote, however it was cut into chunks."""
 
     def __init__(self) -> None:
         self._buffer = bytearray()
+        self._pieces: list[StreamItem] = []
+        """They wait for their cursor, or a stream that broke now would repeat them."""
 
     def feed(self, chunk: bytes) -> list[StreamItem]:
         searched = max(len(self._buffer) - 1, 0)
@@ -90,6 +157,12 @@ class EventStreamDecoder:
         items: list[StreamItem] = []
         for frame in frames:
             fields = dict(line.partition(b": ")[::2] for line in frame.split(b"\n"))
-            if kind := STREAM_ITEMS.get(fields.get(b"event", b"")):
-                items.append(msgspec.json.decode(fields[b"data"], type=kind))
+            if (decode := _DECODERS.get(fields.get(b"event", b""))) is None:
+                continue
+            self._pieces.append(decode(fields[b"data"]))
+            if _MORE[:-1] not in fields:
+                items += self._pieces
+                self._pieces.clear()
+                if len(id := fields.get(b"id", b"").split(b"@")) > 3:
+                    items.append(TextCursor(id[3].decode()))
         return items

@@ -16,7 +16,13 @@ from msgspec import Raw, UnsetType, json
 from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
-from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_question, check_session_key
+from stoker.api.checks import (
+    PAGE_SESSIONS_MAX,
+    check_agents,
+    check_name,
+    check_question,
+    check_session_key,
+)
 from stoker.client.errors import PartialListing, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover, doubting
 from stoker.client.links import DirectLink, HostLink, HttpLink, session_of
@@ -366,10 +372,14 @@ class AsyncSession:
                     yield item
 
     def stream(
-        self, returns: type[T] = ANY, *, after: int | None = None
+        self, returns: type[T] = ANY, *, after: int | None = None, agents: Sequence[str] = ()
     ) -> AsyncGenerator[Event[T] | Provisional]:
-        """As `events`, with the uncommitted tokens of turns that were started with `stream`."""
-        return self._follow(returns, after, 0)
+        """As `events`, with the live text of the calls under way, each from its start. `agents`
+        limits that to the calls of these agents' paths, or with these labels."""
+        names = [agents] if isinstance(agents, str) else agents
+        if any("," in name or not name for name in names):
+            raise BadRequest("a name in `agents` cannot be empty or hold a comma")
+        return self._follow(returns, after, "", check_agents(",".join(names)))
 
     async def drop_events(self, through: int | None = None) -> Status:
         """Forget the events up to `through` (or `cursor`), so that they no longer count towards the
@@ -487,12 +497,16 @@ class AsyncSession:
         return await self._client._ask(request, kind, doubt)
 
     async def _follow(
-        self, returns: type[T], after: int | None, tokens_after: int | None
+        self,
+        returns: type[T],
+        after: int | None,
+        tokens_after: str | None,
+        agents: tuple[str, ...] = (),
     ) -> AsyncGenerator[Event[T] | Provisional]:
         require_readable(returns)
         after = self.cursor if after is None else after
         request = requests.ReadEvents(
-            self.id, self.tenant, after, 0.0, tokens_after, self._time_of(after)
+            self.id, self.tenant, after, 0.0, tokens_after, self._time_of(after), agents
         )
         request.generation = await self._pin()
         async with aclosing(self._client._failover.follow(request)) as items:
@@ -501,7 +515,7 @@ class AsyncSession:
                     yield self._deliver(item, returns)
                 elif isinstance(item, Provisional):
                     yield item
-                elif item.state in ("failed", "parked"):
+                elif isinstance(item, Status) and item.state in ("failed", "parked"):
                     raise SessionFailed(item)
 
     def _deliver(self, emitted: Emitted, returns: type[T]) -> Event[T]:

@@ -174,9 +174,9 @@ class Session(_Blocking):
         return self._thread.iterate(self._twin.events(returns, after=after))
 
     def stream(
-        self, returns: type[T] = ANY, *, after: int | None = None
+        self, returns: type[T] = ANY, *, after: int | None = None, agents: Sequence[str] = ()
     ) -> Generator[Event[T] | Provisional]:
-        return self._thread.iterate(self._twin.stream(returns, after=after))
+        return self._thread.iterate(self._twin.stream(returns, after=after, agents=agents))
 
 
 class Client(_Blocking):

@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from stoker.api.bodies import Emitted, Status, StreamItem
+from stoker.api.bodies import Emitted, Status, StreamItem, TextCursor
 from stoker.api.streams import HEARTBEAT_S
 from stoker.client.errors import ClientClosed, InDoubt, Unreachable
 from stoker.client.hosts import (
@@ -182,12 +182,13 @@ class Failover:
                 doubt.unanswered |= attempt.transfer.copies > 1
 
     async def follow(self, request: ReadEvents) -> AsyncGenerator[StreamItem]:
-        """Yield each event once and in order, whichever hosts it takes, and last the status."""
+        """Yield each item once and in order, whichever hosts it takes, and last the status."""
         await self._enter_loop()
         host, outage, after, at = None, None, request.after, request.cursor_at
+        text = request.tokens_after
         while True:
             host = self._choose(request.session, instead_of=host)
-            request = replace(request, after=after, cursor_at=at)
+            request = replace(request, after=after, cursor_at=at, tokens_after=text)
             try:
                 async with aclosing(host.link.follow(request)) as batches:
                     while True:
@@ -200,6 +201,9 @@ class Failover:
                             outage.end()
                         outage = None
                         for item in batch:
+                            if isinstance(item, TextCursor):
+                                text = item.value
+                                continue
                             if isinstance(item, Emitted):
                                 after, at = item.seq, item.at
                             yield item

@@ -357,6 +357,8 @@ class HttpLink:
         tokens = int(request.tokens_after is not None)
         query = {"tenant": request.tenant, "after": request.after, "tokens": tokens}
         query["generation"] = request.generation
+        more = {"tokens_after": request.tokens_after, "agents": ",".join(request.agents)}
+        query |= {name: value for name, value in more.items() if value}
         url = self._url(f"sessions/{request.session}/stream", query)
         with self._translating():
             pool, headers = self._pool("waiting"), _headers_for(request)

@@ -12,15 +12,18 @@ from stoker.control.effects import (
     Outbox,
     Retain,
     SendMessage,
+    SendText,
     SetAlarm,
     StartJob,
     StartWarm,
+    StreamJob,
 )
 from stoker.control.held import BLOCKED, FINISHED, OFFERED, QUEUED, RUNNING, HeldJob, fence_of
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
 from stoker.protocol.deltas import Delta
+from stoker.protocol.live import OUTPUT_CHARS_MAX, REPLY_CHARS_MAX, START, LiveText, after
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import COPY_ATTEMPT, Offer, OfferAnswer
 from stoker.protocol.outcomes import OK, Result, Suspicion
@@ -31,6 +34,7 @@ from stoker.protocol.steps import (
     Done,
     Drop,
     Fetch,
+    Follow,
     Kept,
     Moved,
     Need,
@@ -121,6 +125,21 @@ class Controller:
         if step is not None and step.phase is FINISHED:
             self._send_result(step, now)
 
+    def on_follow(self, follow: Follow) -> None:
+        if (step := self._steps.get(follow.key)) is None:
+            return
+        run, text = step.run, step.text or LiveText(0)
+        if step.phase is RUNNING and step.chat is not None and not run.work.stream:
+            self._outbox.append(StreamJob(run))
+        run.watched = run.work.stream = True
+        position, deltas = text.read((follow.offset, follow.digest))
+        for delta in deltas or (None,):
+            is_oldest = position == text.start
+            self._show(
+                run, Tokens(run.key, step.attempt, position[0], delta, position[1], is_oldest)
+            )
+            position = after(position, delta or "")
+
     def on_advise(self, advise: Advise, now: float) -> None:
         if advise.prompt is None:
             transcript = self._chats.get(advise.chat)
@@ -208,19 +227,21 @@ class Controller:
             self._tell(run, reply(self.name, run.key, run.shard, step.attempt))
             self._advance(now)
 
-    def on_text(self, run: Run, text: Delta) -> None:
-        step = self._running(run)
-        if step is not None:
-            self._tell(run, Tokens(run.key, step.attempt, step.streamed_chars, text))
-            step.streamed_chars += len(text)
+    def on_text(self, run: Run, delta: Delta) -> None:
+        if (step := self._running(run)) is None:
+            return
+        if (text := step.text) is None:
+            text = step.text = LiveText(REPLY_CHARS_MAX if step.chat else OUTPUT_CHARS_MAX)
+        if run.watched:
+            self._show(run, Tokens(run.key, step.attempt, text.end[0], delta, text.end[1]))
+        text.append(delta)
 
     def on_text_withdrawn(self, run: Run) -> None:
         """Tell listeners to forget the step's text, of this attempt or an earlier one."""
-        step = self._running(run)
-        if step is not None and (
-            step.streamed_chars or run.tries > 1 or run.attempt == COPY_ATTEMPT
-        ):
-            step.streamed_chars = 0
+        if (step := self._running(run)) is None:
+            return
+        had_text, step.text = step.text is not None and step.text.end != START, None
+        if had_text or run.tries > 1 or run.attempt == COPY_ATTEMPT:
             self.on_text(run, "")
 
     def on_trial(self, run: Run, if_lost: Suspicion, waits: bool = False) -> None:
@@ -343,6 +364,8 @@ class Controller:
             return False
         self._counters["attempts_absorbed"] += 1
         held.attempt = run.attempt
+        if run.watched and run.work.stream:
+            self.on_follow(Follow(self.name, run.key, run.shard, run.epoch, *START))
         if held.phase is FINISHED:
             self._send_result(held, now)
         return True
@@ -359,7 +382,7 @@ class Controller:
             step.chat, step.transcript = work.chat, transcript
         else:
             step = HeldJob(run.key, run.session, work.name, run.hint, now, movable)
-        step.streamed_chars = 0
+        step.text = None
         step.run, step.attempt, step.phase, step.warmed_s = run, run.attempt, QUEUED, 0.0
         return step
 
@@ -431,6 +454,9 @@ class Controller:
 
     def _tell(self, run: Run, message: Message) -> None:
         self._outbox.append(SendMessage(self._owners.addresses[run.shard], message))
+
+    def _show(self, run: Run, tokens: Tokens) -> None:
+        self._outbox.append(SendText(self._owners.addresses[run.shard], tokens))
 
     def _send_result(self, step: HeldJob, now: float) -> None:
         run = step.run

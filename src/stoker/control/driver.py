@@ -26,7 +26,13 @@ from stoker.control.blame import (
 from stoker.control.chats import cut_text
 from stoker.control.controller import Controller
 from stoker.control.effects import StartJob, StartWarm
-from stoker.control.executors import Completion, ModelServer, RemoteEngine, TokenEngine
+from stoker.control.executors import (
+    Completion,
+    ModelServer,
+    RemoteEngine,
+    StreamableCall,
+    TokenEngine,
+)
 from stoker.control.request import SentRequest
 from stoker.control.soundness import BUSY_TRIES, Complete, Soundness, when_admitted
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
@@ -45,9 +51,8 @@ PROBE_S = 1.0
 IDLE_PROBE_S = 5.0
 FAILURE_PROBE_S = 0.1
 """The least time between probes, however many requests fail."""
-GATHER_S = 0.01
-"""After a stream's first piece, the pieces of all streams leave together at multiples of this. Each
-write wakes a host, which costs more than the pieces do. See journal/gateway-direct-calls.md."""
+RESTREAM_S = 30.0
+"""A request that is not streamed is made again for a viewer, unless it has run for this long."""
 FLOWING_S = 5.0
 """A stream that had a piece so lately is left to finish on a server that fails its probes."""
 WARM_TIMEOUT_S = 120.0
@@ -79,6 +84,7 @@ class EngineDriver:
         board: Switchboard,
         tasks: asyncio.TaskGroup,
         flush: Callable[[], None],
+        flush_soon: Callable[[], None],
         changed: Callable[[str], None],
         ctx: NodeContext,
     ) -> None:
@@ -88,7 +94,7 @@ class EngineDriver:
         self._name = name
         self._board = board
         self._tasks = tasks
-        self._flush = flush
+        self._flush, self._flush_soon = flush, flush_soon
         self._changed = changed
         self._errors = ctx.errors
         self._rng, self._tick_s = ctx.rng, ctx.tick_s
@@ -108,7 +114,7 @@ class EngineDriver:
             self._soundness = Soundness(self._remote, self._load, self._has_peers)
         self._sign: asyncio.Task[None] | None = None
         self._count: asyncio.Task[None] | None = None
-        self._up = self._gathering = False
+        self._up = False
         self._finishing = False
         """It would be down, but its streams still flow, as when it shuts down gracefully."""
         self._warming = 0
@@ -128,13 +134,13 @@ class EngineDriver:
     def start(self, start: StartJob) -> None:
         run, prompt = start.run, start.run.work
         assert isinstance(prompt, ChatDelta)
-        on_text = partial(self._on_text, run) if prompt.stream else None
         completion = Completion(
             prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
-            run.timeout_s, on_text, prompt.salt_optional, on_text and partial(on_text, ""),
-            on_text and partial(self._on_reset, run), prompt.verbatim,
+            run.timeout_s, None, prompt.salt_optional, verbatim=prompt.verbatim,
             may_move=run.tries == 1 and bool(self._board.controllers[self._name].mover.loads),
         )  # fmt: skip
+        if prompt.stream:
+            completion = self._with_listeners(completion, run)
         suspicion, now = prompt.suspicion or CLEAN, self._now()
         reply: Awaitable[Result]
         if self._has_hung(run, 0.0):
@@ -166,6 +172,26 @@ class EngineDriver:
         if prompt.suspicion is not None:
             self._watched[run.key] = request
             self._tell_if_lost(request, now)
+
+    def _with_listeners(self, completion: Completion, run: Run) -> Completion:
+        on_text = partial(self._on_text, run)
+        return replace(
+            completion, on_text=on_text, on_progress=partial(on_text, ""),
+            on_reset=partial(self._on_reset, run), is_watched=lambda: run.watched,
+        )  # fmt: skip
+
+    def stream(self, run: Run) -> None:
+        """No engine shows the start of a reply that was not streamed, so it must begin again."""
+        request, now = self._requests.get(run.key), self._now()
+        if request is None or request.completion.verbatim or request.copy or request.peers:
+            return
+        completion, call = self._with_listeners(request.completion, run), request.reply
+        is_young = now - request.began_s < RESTREAM_S
+        if is_young and isinstance(call, StreamableCall) and call.stream(completion):
+            request.completion = completion
+            self._board.counters["requests_streamed_late"] += 1
+            if self._soundness:
+                self._soundness.on_abandoned()
 
     def abort(self, run: Run) -> None:
         request = self._requests.pop(run.key)
@@ -357,15 +383,8 @@ class EngineDriver:
                 request.copy = None
         if text:
             self._board.controllers[self._name].on_text(run, text)
-            if is_first:
-                self._flush()
-            elif not self._gathering:
-                self._gathering = True
-                asyncio.get_running_loop().call_later(-now % GATHER_S, self._send_gathered)
-
-    def _send_gathered(self) -> None:
-        self._gathering = False
-        self._flush()
+            if run.watched:
+                (self._flush if is_first else self._flush_soon)()
 
     def _on_reset(self, run: Run) -> None:
         self._board.controllers[self._name].on_text_withdrawn(run)

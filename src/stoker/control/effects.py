@@ -6,12 +6,17 @@ from msgspec import Struct
 
 from stoker.policy.interface import Evict, Rank, Warm
 from stoker.protocol.messages import Message
-from stoker.protocol.steps import ChatDelta, Run
+from stoker.protocol.steps import ChatDelta, Run, Tokens
 
 
 class SendMessage(Struct, gc=False):
     address: str
     message: Message
+
+
+class SendText(Struct, gc=False):
+    address: str
+    tokens: Tokens
 
 
 class StartJob(Struct, gc=False):
@@ -22,6 +27,12 @@ class StartJob(Struct, gc=False):
 
 
 class AbortJob(Struct, gc=False):
+    run: Run
+
+
+class StreamJob(Struct, gc=False):
+    """It was started without `stream`, and now has a viewer."""
+
     run: Run
 
 
@@ -44,5 +55,5 @@ class SetAlarm(Struct, gc=False):
     at_s: float
 
 
-Effect = SendMessage | StartJob | AbortJob | Retain | StartWarm | SetAlarm
+Effect = SendMessage | SendText | StartJob | AbortJob | StreamJob | Retain | StartWarm | SetAlarm
 Outbox = deque[Effect]

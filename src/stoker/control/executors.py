@@ -33,6 +33,17 @@ class Completion(Struct, frozen=True):
     """It is sent only to fill the cache."""
     may_move: bool = False
     """This is its first attempt, and its pool has other servers."""
+    is_watched: Callable[[], bool] | None = None
+    """With this, a stream's pieces may be gathered, and for longer while it says False."""
+
+
+@runtime_checkable
+class StreamableCall(Protocol):
+    """What the awaitable of `complete` may add."""
+
+    def stream(self, completion: Completion) -> bool:
+        """Give up a request that is not streamed, and make it again with these listeners, if it
+        can be streamed. Returns whether it has done so."""
 
 
 class ModelServer(Protocol):

@@ -12,6 +12,7 @@ A Drop ends it in any phase.
 from typing import Final
 
 from stoker.policy.interface import Job
+from stoker.protocol.live import LiveText
 from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Invoke, Run
 
@@ -35,7 +36,7 @@ class HeldJob(Job):
         "result",
         "run",
         "since_s",
-        "streamed_chars",
+        "text",
         "told_epoch",
         "warmed_s",
     )  # fmt: skip
@@ -47,7 +48,8 @@ class HeldJob(Job):
     since_s: float
     """When it was offered, or started, or its result was last sent."""
     move: int
-    streamed_chars: int
+    text: LiveText | None
+    """What it has streamed, for a host that lacks some of it."""
     result: Result
     finished_s: float
     large_bytes: int

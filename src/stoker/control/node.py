@@ -9,7 +9,16 @@ from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.control.added import AddedEngines, OpenEngine
 from stoker.control.driver import EngineDriver
-from stoker.control.effects import AbortJob, Retain, SendMessage, SetAlarm, StartJob, StartWarm
+from stoker.control.effects import (
+    AbortJob,
+    Retain,
+    SendMessage,
+    SendText,
+    SetAlarm,
+    StartJob,
+    StartWarm,
+    StreamJob,
+)
 from stoker.control.executors import ListingEngine, ModelServer, NodeSandboxes
 from stoker.control.first_lists import FirstLists
 from stoker.control.owners import IN_TOUCH_S
@@ -21,7 +30,18 @@ from stoker.protocol.grace import Contact
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result, Saved
 from stoker.protocol.signals import Instance
-from stoker.protocol.steps import Discard, Done, Need, Noted, Release, Released, Returned, Run, Sync
+from stoker.protocol.steps import (
+    Discard,
+    Done,
+    Need,
+    Noted,
+    Release,
+    Released,
+    Returned,
+    Run,
+    Sync,
+    Texts,
+)
 from stoker.system.stopping import CALLS_S, NOTICE_S, STOP_S, wait_while
 
 log = logging.getLogger(__name__)
@@ -31,6 +51,9 @@ T = TypeVar("T")
 _TIMER_S = 0.001
 """Event loops round timers to this, so a nearer alarm would ring before its time."""
 REDRIVE_S = 2.0
+GATHER_S = 0.01
+"""After a stream's first piece, the pieces of all streams leave together, at most this often. Each
+write wakes a host, which costs more than the pieces do. See journal/gateway-direct-calls.md."""
 SURVEY_SLICE = 8
 """Controllers that are ticked in one turn of the loop. Each takes 20 to 250 us."""
 
@@ -57,7 +80,8 @@ class InstanceNode:
         self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
         self._first_lists = FirstLists(ctx, self._membership)
         self._changed: list[str] = []
-        self._stopping = self._stopped = False
+        self._stopping = self._stopped = self._gathering = False
+        self._gathered_s = 0.0
         self._runs_tools = False
         self.board = Switchboard(
             ctx.node.name,
@@ -144,7 +168,14 @@ class InstanceNode:
 
     def _add_driver(self, name: str, engine: ModelServer, tasks: asyncio.TaskGroup) -> EngineDriver:
         self._drivers[name] = EngineDriver(
-            name, engine, self.board, tasks, self._flush, self._on_health, self._ctx
+            name,
+            engine,
+            self.board,
+            tasks,
+            self._flush,
+            self._flush_soon,
+            self._on_health,
+            self._ctx,
         )
         return self._drivers[name]
 
@@ -272,11 +303,22 @@ class InstanceNode:
         if sync.shares and self._sandboxes:
             self._sandboxes.on_shares(sync.shares)
 
+    def _flush_soon(self) -> None:
+        if not self._gathering:
+            self._gathering = True
+            self._loop.call_at(self._gathered_s + GATHER_S, self._send_gathered)
+
+    def _send_gathered(self) -> None:
+        self._gathering, self._gathered_s = False, self._loop.time()
+        self._flush()
+
     def _flush(self) -> None:
         outbox, endpoint = self.board.outbox, self._ctx.endpoint
         while outbox and not self._stopped:
             effect = outbox.popleft()
-            if type(effect) is SendMessage:
+            if type(effect) is SendText:
+                self._send_texts(effect)
+            elif type(effect) is SendMessage:
                 if effect.address == endpoint.address:
                     self.board.on_message(effect.address, effect.message, self._loop.time())
                 elif not self._is_on_its_way(effect):
@@ -293,6 +335,9 @@ class InstanceNode:
                 else:
                     assert self._sandboxes is not None
                     self._sandboxes.abort(effect.run)
+            elif type(effect) is StreamJob:
+                if driver := self._drivers.get(effect.run.instance):
+                    self._guard(effect.run.instance, driver.stream, effect.run)
             elif type(effect) is Retain:
                 order = self._drivers[effect.instance].engine.order
                 self._guard(effect.instance, order, effect.orders)
@@ -300,6 +345,15 @@ class InstanceNode:
                 self._guard(effect.instance, self._drivers[effect.instance].warm, effect)
             elif type(effect) is SetAlarm:
                 self._set_alarm(effect)
+
+    def _send_texts(self, first: SendText) -> None:
+        """It takes along those that follow it at once, so no piece is overtaken by its result."""
+        outbox, batches = self.board.outbox, {first.address: [first.tokens]}
+        while outbox and type(effect := outbox[0]) is SendText:
+            batches.setdefault(effect.address, []).append(effect.tokens)
+            outbox.popleft()
+        for address, pieces in batches.items():
+            self._ctx.endpoint.send(address, Texts(pieces))
 
     def _is_on_its_way(self, send: SendMessage) -> bool:
         """Repeats of a large result would fill a slow link, and hold up the results behind them."""

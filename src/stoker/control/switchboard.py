@@ -23,6 +23,7 @@ from stoker.protocol.steps import (
     Drop,
     Drops,
     Fetch,
+    Follow,
     Holding,
     Publish,
     Report,
@@ -121,6 +122,10 @@ class Switchboard:
             controller = self.controllers.get(message.instance)
             if self.admits(message.shard, message.epoch, sender) and controller:
                 controller.on_fetch(message, now)
+        elif type(message) is Follow:
+            controller = self.controllers.get(message.instance)
+            if self.admits(message.shard, message.epoch, sender) and controller:
+                controller.on_follow(message)
         elif type(message) is Departed:
             known = self.owners.epochs
             ended = {shard: e + 1 for shard, e in message.epochs.items() if known[shard] <= e}

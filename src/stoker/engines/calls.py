@@ -152,6 +152,19 @@ class ChatCall(asyncio.Future[Result]):
             self._stop()
         return super().cancel(msg)
 
+    def stream(self, completion: Completion) -> bool:
+        adapter, now = self._adapter, self.get_loop().time()
+        if self.done() or self._completion.on_text or not (exchange := self._exchange):
+            return False
+        is_first_ask = not (self._repairs or self._doubts or self._first)
+        is_first_ask &= self._check is None or self._check.done()
+        if not (is_first_ask and adapter.may_stream(completion.options, now)):
+            return False
+        exchange.abort()
+        self._completion = replace(completion, timeout_s=self._completion.timeout_s)
+        self._send(True, now)
+        return True
+
     def _send(self, stream: bool, now: float) -> None:
         completion, adapter = self._completion, self._adapter
         self._reply = None
@@ -191,16 +204,17 @@ class ChatCall(asyncio.Future[Result]):
         feed = None
         if reply:
             feed = partial(self._feed, reply) if adapter.doubts_model else reply.feed_events
-        self._exchange = Exchange(self._on_outcome, feed)
+        self._exchange = Exchange(self._on_outcome, feed, completion.is_watched if reply else None)
         self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)
 
-    def _feed(self, reply: ReplyReader, data: bytes) -> None:
+    def _feed(self, reply: ReplyReader, data: bytes) -> bool:
         """Read the list as a stream begins. A server that shuts down may refuse it by the end."""
         reply.feed_events(data)
         if self._begun_after == inf and reply.begun and not self.done():
             self._begun_after = self._adapter.rereadings
             self._stop_listing()
             self._listing = asyncio.create_task(self._adapter.reread_list(self._begun_after))
+        return reply.begun
 
     def _stop_listing(self) -> None:
         if self._listing:

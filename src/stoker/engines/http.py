@@ -20,6 +20,7 @@ from yarl import URL
 
 from stoker import limits
 from stoker.engines.failures import BAD_REPLY, EngineError
+from stoker.engines.gulps import begin_gulps
 from stoker.net.names import HostName
 from stoker.protocol.outcomes import Retry
 
@@ -33,7 +34,8 @@ kernel tells them apart in about 11 s."""
 _WAIT_HEADERS = (b"retry-after", b"retry-after-ms", b"date")
 _GZIP_OR_ZLIB = 32 + zlib.MAX_WBITS
 
-Listener = Callable[[bytes], None]
+Listener = Callable[[bytes], bool]
+"""It returns whether the reply has begun. Until then, nothing that arrives is left to wait."""
 
 
 class ReplyTooLarge(Exception):
@@ -59,6 +61,8 @@ class Exchange(Struct, eq=False):
 
     done: Callable[[HttpResponse | Exception], None]
     listener: Listener | None
+    is_watched: Callable[[], bool] | None = None
+    """With this, a stream may be read in gulps, and in fewer while it says False."""
     sent: bool = False
     connecting: asyncio.Task[None] | None = None
     connection: "_HttpConnection | None" = None
@@ -89,6 +93,8 @@ class _HttpConnection(asyncio.Protocol):
         self._inflate: Callable[[bytes, int], bytes] | None = None
         self._status = self._received = 0
         self._events = self._framed = self._complete = self._keep_alive = False
+        self._end_gulps: Callable[[], object] | None = None
+        self._error: OSError | None = None
 
     def send(self, exchange: Exchange, pieces: Sequence[bytes]) -> None:
         self._exchange, exchange.connection, exchange.sent = exchange, self, True
@@ -101,6 +107,7 @@ class _HttpConnection(asyncio.Protocol):
         self.transport.writelines(pieces)
 
     def end(self, reusable: bool) -> None:
+        self._stop_gulps()
         if self._exchange:
             self._exchange.connection = None
         self._exchange = None
@@ -110,6 +117,19 @@ class _HttpConnection(asyncio.Protocol):
             self._idle.append(self)
         else:
             self.transport.abort()
+
+    def _stop_gulps(self) -> None:
+        if self._end_gulps:
+            self._end_gulps()
+            self._end_gulps = None
+
+    def break_off(self, error: OSError) -> None:
+        self._stop_gulps()
+        self._error = error
+        self.transport.abort()
+
+    def eof_received(self) -> None:
+        self._stop_gulps()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -126,21 +146,21 @@ class _HttpConnection(asyncio.Protocol):
             return
         outcome: HttpResponse | Exception | None
         try:
-            outcome = self._feed(data, exchange.listener)
+            outcome = self._feed(data, exchange)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             outcome = ConnectionError("the server does not speak HTTP/1.1")
         except Exception as error:
             outcome = error.with_traceback(None)  # which would refer to this frame, in a cycle
         if outcome is not None and self._exchange is exchange:
             whole = type(outcome) is HttpResponse and not self.transport.get_write_buffer_size()
-            self.end(reusable=whole and self._keep_alive)
+            self.end(reusable=whole and self._keep_alive and not exchange.is_watched)
             exchange.done(outcome)
 
     def connection_lost(self, error: Exception | None) -> None:
         del self._parser  # They refer to each other.
         if exchange := self._exchange:
             outcome: HttpResponse | Exception
-            if self._status >= 200 and not self._framed and error is None:
+            if self._status >= 200 and not self._framed and not (error or self._error):
                 outcome = self._response()
             else:
                 outcome = ConnectionResetError("the connection closed before the reply")
@@ -172,8 +192,8 @@ class _HttpConnection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         self._complete = self._status >= 200
 
-    def _feed(self, data: bytes, listener: Listener | None) -> HttpResponse | None:
-        known = len(self._pieces)
+    def _feed(self, data: bytes, exchange: Exchange) -> HttpResponse | None:
+        known, listener = len(self._pieces), exchange.listener
         self._parser.feed_data(data)
         self._received += len(data)
         if self._status:
@@ -186,7 +206,10 @@ class _HttpConnection(asyncio.Protocol):
         if self._events and listener and self._pieces:
             piece = b"".join(self._pieces)
             self._pieces.clear()
-            listener(piece)
+            may_wait = listener(piece) and not (self._end_gulps or self._keep_alive)
+            if may_wait and exchange.is_watched and self._exchange is exchange:
+                tcp = self.transport.get_extra_info("socket")
+                self._end_gulps = begin_gulps(self, tcp, exchange.is_watched)
         return self._response() if self._complete else None
 
     def _inflate_from(self, start: int, most: int) -> None:
@@ -232,6 +255,12 @@ class HttpClient:
     ) -> None:
         """A GET, or with a body a POST, with further `lines` of headers. Nothing keeps the body
         once it is written."""
+        if (
+            self._base.scheme == "https"
+        ):  # A handshake for each call would cost more than gulps save.
+            exchange.is_watched = None
+        elif exchange.is_watched:
+            lines += b"Connection: close\r\n"
         head = b"%b %b/%b HTTP/1.1\r\n%b%b\r\nContent-Length: %d\r\n\r\n" % (
             b"POST" if body else b"GET", self._prefix, path, lines, self._headers,
             sum(map(len, body)),

@@ -2,23 +2,11 @@
 
 from itertools import groupby
 
-from msgspec.structs import replace
-
-from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
+from stoker.protocol.deltas import Delta, part_of, text_in, with_text
 from stoker.protocol.replies import fix_surrogates
 
 Halves = dict[object, str]
 """For each part of a reply, the first half of a UTF-16 pair, kept until the second comes."""
-
-
-def _part(delta: Delta) -> object:
-    return delta.index if isinstance(delta, ToolDelta) else type(delta)
-
-
-def _text(delta: Delta) -> str:
-    if isinstance(delta, str):
-        return delta
-    return delta.text if isinstance(delta, Reasoning) else delta.arguments
 
 
 def coalesce(deltas: list[Delta], halves: Halves | None) -> list[Delta]:
@@ -26,15 +14,12 @@ def coalesce(deltas: list[Delta], halves: Halves | None) -> list[Delta]:
     if len(deltas) == 1 and halves is None:
         return deltas
     joined: list[Delta] = []
-    for part, (first, *rest) in groupby(deltas, _part):
-        text = "".join(map(_text, (first, *rest)))
+    for part, (first, *rest) in groupby(deltas, part_of):
+        text = "".join(map(text_in, (first, *rest)))
         if halves is not None:
             text = halves.pop(part, "") + text
             if "\ud800" <= text[-1:] <= "\udbff":
                 text, halves[part] = text[:-1], text[-1]
             text = fix_surrogates(text)
-        if isinstance(first, ToolDelta):
-            joined.append(replace(first, arguments=text))
-        else:
-            joined.append(text if isinstance(first, str) else Reasoning(text, first.field))
+        joined.append(with_text(first, text))
     return [delta for delta in joined if delta]

@@ -38,15 +38,15 @@ from stoker.engines.failures import (
 from stoker.engines.http import ReplyTooLarge
 from stoker.engines.live import Halves, coalesce
 from stoker.engines.options import offered_tools, stops_at, wants_several
+from stoker.engines.plain import COUNT_MAX, EchoCutter, PlainEvent, last_event, read_run
 from stoker.engines.tallies import TokenTally
 from stoker.engines.toolcalls import ToolCalls, stops_short
-from stoker.protocol.deltas import Delta, reasoning_of
+from stoker.protocol.deltas import REASONING_FIELDS, Delta, Reasoning, reasoning_of
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
 from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, fix_surrogates, text_of, token_limit
 
 UNCOUNTED = -1
 """The `output_tokens` of a cut reply that has no count. `ask` must not go by a guess."""
-_COUNT_MAX = 2**31
 _VLLM = "vllm-"
 """From 0.20 its `system_fingerprint` begins so, and goes on with its version."""
 _OVERSHOOT_TOKENS = 8
@@ -141,7 +141,7 @@ def _broken() -> EngineError:
 
 def _most(before: int, count: Any) -> int:
     """Counts only grow in a stream, so a chunk that lacks one, or has a zero, takes none back."""
-    sound = type(count) in (int, float) and 0 <= count < _COUNT_MAX
+    sound = type(count) in (int, float) and 0 <= count < COUNT_MAX
     return max(before, int(count)) if sound else before
 
 
@@ -192,6 +192,11 @@ class ReplyReader(Struct, eq=False):
     _halves: Halves | None = None
     """None: all its characters have been whole."""
     _untold: list[Delta] = []
+    _told: Delta = ""
+    """The last piece that its listener has had."""
+    _run: bytes = b""
+    """The last plain events, if they said more than text and `_latest` has yet to show it."""
+    _echo: EchoCutter | None = None
     _texts: list[str] = []
     """The content's pieces since the last that was not plain text."""
     _pieces: list[Fields] = []
@@ -219,7 +224,76 @@ class ReplyReader(Struct, eq=False):
         if not (body or framed):
             raise _broken()
 
-    def feed_events(self, piece: bytes) -> None:
+    def feed_events(self, piece: bytes) -> bool:
+        """Returns whether the reply has begun."""
+        if not self._streamed:
+            self._echo = self._echo or EchoCutter()
+            piece = self._echo.cut(piece)
+        elif self._told:
+            piece, self._rest = self._rest + piece, b""
+            end = piece.rfind(b"\n\n") + 2
+            if self._read_run(piece[:end]) and b"\n" not in (piece := piece[end:]):
+                self._rest = piece
+                return True
+        self._read_lines(piece)
+        return self.begun
+
+    def _read_run(self, events: bytes) -> bool:
+        """Does what `_read_lines` would, if the events are plain. False: it has changed nothing."""
+        if self._done or self._finish_reason or self._failing or self._halves is not None:
+            return False
+        if (found := read_run(events, self._told)) is None:
+            return False
+        (run, texts), calls = found, self._calls
+        first = run[0].choices[0].delta
+        if first.tool_calls and not (calls and calls.is_open(first.tool_calls[0].index)):
+            return False
+        if not self._count_run(run, texts[-1]):
+            return False
+        delta: Delta
+        if isinstance(self._told, str):
+            self._texts += texts
+            delta, self._run = "".join(texts), b""
+        elif isinstance(self._told, Reasoning):
+            for event in run:
+                said = event.choices[0].delta
+                self._pieces.append({k: v for k in REASONING_FIELDS if (v := getattr(said, k))})
+            delta, self._run = Reasoning("".join(texts), self._told.field), events
+        else:
+            assert calls is not None
+            delta, self._run = calls.extend(texts), events
+        if on_text := self._completion.on_text:
+            on_text(delta)
+        return True
+
+    def _count_run(self, run: list[PlainEvent[Any]], said: str) -> bool:
+        """False: the counts need a closer look, and nothing has changed."""
+        tally, listed, last_token = self.tally, 0, self.last_token
+        count = tally.count
+        for event in run:
+            if tokens := event.choices[0].token_ids:
+                listed, last_token = listed + len(tokens), tokens[-1]
+            if (usage := event.usage) is None:
+                if self.evidence:
+                    return False
+            elif usage.completion_tokens == count + (len(tokens) if tokens else 1):
+                count = usage.completion_tokens
+            else:
+                return False
+        tally.add_run(listed, count, said)
+        self._output_tokens = max(self._output_tokens, count or UNCOUNTED)
+        if usage := run[-1].usage:
+            self._timing.prompt_tokens = max(self._timing.prompt_tokens, usage.prompt_tokens)
+            self._total_tokens = max(self._total_tokens, usage.total_tokens)
+        self.last_token, self.model = last_token, run[-1].model or self.model
+        return True
+
+    def _read_lines(self, piece: bytes) -> None:
+        if self._run:  # A repeat of its last event must be known for one.
+            (choice,) = msgspec.json.decode(last_event(self._run))["choices"]
+            choice["delta"].pop("content", None)
+            self._latest, self._run = choice["delta"], b""
+            self.tally.add_run(0, self.tally.count, repr(self._latest))
         *lines, self._rest = (self._rest + piece).split(b"\n")
         if lines and not self._streamed:
             self._streamed, lines[0] = True, lines[0].removeprefix(BOM_UTF8)
@@ -250,7 +324,7 @@ class ReplyReader(Struct, eq=False):
         """`reset`: the connection broke before HTTP had ended the response."""
         rest = self._rest.decode(errors="replace").strip()
         if rest.endswith(("}", "]")) and not stops_short(rest):  # It may lack its line break.
-            self.feed_events(b"\n")
+            self._read_lines(b"\n")
             rest = ""
         if not self.has_ended:
             raise _broken()
@@ -266,6 +340,7 @@ class ReplyReader(Struct, eq=False):
 
     def _tell(self) -> None:
         untold, self._untold = self._untold, []
+        self._told = untold[-1]
         if on_text := self._completion.on_text:
             for delta in coalesce(untold, self._halves):
                 on_text(delta)

@@ -31,6 +31,10 @@ class TokenTally(Struct, gc=False):
             self.leaps.append((said, count - self.count))
         self._latest, self.count = said, count or self.count
 
+    def add_run(self, listed: int, count: int, said: str) -> None:
+        """Of pieces that are known to be in order. `said` is the last of them."""
+        self.listed, self.count, self._latest = self.listed + listed, count, said
+
     def end(self, total: int) -> None:
         self.total = max(total, 0)
         if self.total and self.listed not in (0, total):

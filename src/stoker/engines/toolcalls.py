@@ -109,6 +109,14 @@ class ToolCalls:
             arguments,
         )
 
+    def is_open(self, index: int) -> bool:
+        """Whether more of the call with this index can be added with `extend`."""
+        return self._showable and self._by_index.get(index) is self._calls[-1]
+
+    def extend(self, arguments: list[str]) -> ToolDelta:
+        self._calls[-1].arguments += arguments
+        return ToolDelta(len(self._calls) - 1, "", "", "".join(arguments))
+
     def _begins_call(self, index: int | None, id: str) -> bool:
         if id and id in self._ids:
             return False

@@ -5,15 +5,18 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from contextvars import Context
+from functools import partial
 from math import inf
 
 import msgspec
 
+from stoker.api.live import TextReader, update_in
 from stoker.errors import Conflict, StokerError, TooLarge, Unavailable
 from stoker.gateway.orders import Began, Notice
 from stoker.protocol.direct import Listener
 from stoker.protocol.requests import (
     Events,
+    LiveUpdate,
     Provisional,
     ReadEvents,
     Reply,
@@ -58,13 +61,14 @@ class Follower:
         self._request = ReadEvents(
             session.id, session.tenant, session.events, POLL_S, generation=session.generation
         )
+        self._reader: TextReader | None = None
         self._task: asyncio.Task[None] | None = None
 
     @contextmanager
     def waiting(self, id: str, waiter: Waiter) -> Iterator[None]:
         self.waiters[id] = waiter
-        if waiter.listener and self._request.tokens_after is None:
-            self._request.tokens_after = 0
+        if waiter.listener and self._reader is None:
+            self._reader = TextReader("", self._on_push)
             self._stop()
         if self._task is None or self._task.done():
             # It serves later requests too, so it must not depend on this one's token.
@@ -82,9 +86,11 @@ class Follower:
             self._task = None
 
     async def _follow(self) -> None:
+        ask, reader = partial(ask_with_retries, self._sessions), self._reader
         try:
             while True:
-                self._show(await ask_with_retries(self._sessions, self._request))
+                request = self._request
+                self._show(await (reader.poll(ask, request, update_in) if reader else ask(request)))
         except StokerError as error:
             for waiter in self.waiters.values():
                 waiter.error = error
@@ -93,13 +99,11 @@ class Follower:
     def _show(self, page: Reply) -> None:
         assert isinstance(page, Events)
         request = self._request
-        if request.tokens_after is not None:
-            request.tokens_after = page.tokens_cursor
         for event in page.events:
             self._hand_over(event)
             request.after = event.seq
-        if page.provisional or self._unclaimed:
-            self._tell_streams([*self._unclaimed, *page.provisional])
+        if page.live is not None:
+            self._on_push(page.live)
         status = page.status
         if status.state not in ("working", "waiting") and request.after >= status.events:
             raise Conflict(f"the session {status.id!r} is {status.state}")
@@ -114,14 +118,15 @@ class Follower:
                 waiter.notices.append((notice, event.at))
             waiter.news.set()
 
-    def _tell_streams(self, pieces: list[Provisional]) -> None:
+    def _on_push(self, update: LiveUpdate) -> bool:
         listeners = {each.future: each.listener for each in self.waiters.values() if each.listener}
-        self._unclaimed = []
+        pieces, self._unclaimed = [*self._unclaimed, *update.pieces], []
         for piece in pieces:
             if listener := listeners.get(piece.future):
                 listener(piece.offset, piece.delta)
             elif None in listeners:
                 self._unclaimed.append(piece)
+        return True
 
 
 async def ask_with_retries(

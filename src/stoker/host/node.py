@@ -28,6 +28,7 @@ from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.authority import Authority
 from stoker.host.serving.direct import DirectService
 from stoker.host.serving.forwarding import Forwarder
+from stoker.host.serving.live import LivePusher
 from stoker.host.serving.router import RequestRouter
 from stoker.host.serving.service import SessionService
 from stoker.host.serving.spreading import Spreader
@@ -54,7 +55,7 @@ from stoker.workflow.calls import Program
 
 TICK_MAX_S = 0.1
 _FROM_CONTROLLERS = frozenset(
-    (steps.Done, steps.Kept, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Trial,
+    (steps.Done, steps.Kept, steps.Need, steps.Returned, steps.Moved, steps.Texts, steps.Trial,
      steps.Released)
 )  # fmt: skip
 
@@ -128,10 +129,13 @@ class Host:
             self._operations.budgets,
             self._operations.biller,
         )
+        self._live = LivePusher(ctx, rt, self._authority.catch_up)
         self._router = RequestRouter(
             ctx,
             rt,
-            service=SessionService(rt, self._admission, self._program_for, peers, ctx.tenants),
+            service=SessionService(
+                rt, self._admission, self._program_for, peers, ctx.tenants, self._live
+            ),
             authority=self._authority,
             owned_shards=self._owned_shards,
             ownership=self._ownership,
@@ -175,6 +179,7 @@ class Host:
         plan, monitor = partial(plan_in, self._membership.settings), self._peers.monitor
         return {
             "retiring drained nodes": partial(self._presence.retire_drained, monitor),
+            "pushing live text": self._live.run,
             "watching the other hosts": self._router.watch_hosts,
             "comparing with other cells": self.cells.run,
             "moving shards": partial(self._exporter.run, plan),
@@ -198,6 +203,9 @@ class Host:
         if type(request) is rq.Open and (tenant := self._ctx.tenants.get(request.tenant or "")):
             refusal = await self._operations.budgets.refusal(request.tenant or "")
             request = replace(request, private=tenant.private_cache, over_budget=refusal)
+        if type(request) is rq.ReadEvents and request.listener is not None:
+            with self._live.listening(request) as pushed:
+                return await self._router.ask(pushed)
         return await self._router.ask(request)
 
     @property
@@ -280,6 +288,8 @@ class Host:
                 self._rt.fleet.promises.on_counted(message)
             case steps.Publish():
                 self._on_publish(address, message)
+            case rq.Pushed():
+                self._live.on_pushed(message)
             case Homed():
                 self.direct.homes.hear(message)
             case Streamed():

@@ -85,6 +85,8 @@ class Runtime:
         self.private_shard.backlog.fill({})
         self.state.shards[self.private_shard.number] = self.private_shard
         self._core = HostCore(self.state)
+        self.live = self._core.live
+        self.text_stirred = asyncio.Event()
         self._committed: list[tuple[ShardState, list[Item], list[int]]] = []
         """The records of a transaction, until `after_commit`."""
         self._flush_due = False
@@ -93,6 +95,7 @@ class Runtime:
         self._performers: dict[type, Callable[[Any], None]] = {
             effects.Notify: lambda effect: self.shards[effect.shard].notify(effect.session),
             effects.Show: _show,
+            effects.TextStirred: lambda _: self.text_stirred.set(),
             effects.AnswerCaller: lambda effect: effect.caller.on_result(effect.result),
             effects.Defer: self._defer,
             effects.WakeAt: self._wake_at,
@@ -177,5 +180,5 @@ class Runtime:
 
 
 def _show(effect: effects.Show) -> None:
-    if effect.caller.on_piece is not None:
+    if effect.caller.on_piece is not None and effect.tokens.text is not None:
         effect.caller.on_piece(effect.tokens.offset, effect.tokens.text)

@@ -12,7 +12,7 @@ import msgspec
 from stoker.net.frames import ACK_FRAME, PIECE_BYTES, BadFrame, Buffer, FrameDecoder
 from stoker.protocol.direct import Streamed
 from stoker.protocol.messages import Message
-from stoker.protocol.requests import Chase, Chased, Forwarded, Told
+from stoker.protocol.requests import Chase, Chased, Forwarded, Pushed, Told
 
 PROTOCOL_VERSION = 9
 GREETING_S = 3.0
@@ -61,7 +61,8 @@ def read_hello(data: bytes) -> tuple[Hello, bytes] | None:
 
 def _of_hosts(messages: list[Message]) -> list[Message]:
     """Nothing else passes between cells. A node that has left one may still be sent its work."""
-    return [it for it in messages if isinstance(it, Forwarded | Told | Chase | Chased | Streamed)]
+    kinds = Forwarded, Told, Chase, Chased, Streamed, Pushed
+    return [it for it in messages if isinstance(it, kinds)]
 
 
 class LinkOwner(Protocol):

@@ -34,6 +34,25 @@ Delta = str | Reasoning | ToolDelta
 """A string is more of the answer. The length of each is the number of characters that it adds."""
 
 
+def part_of(delta: Delta) -> object:
+    """Tells a reply's reasoning, its text and each of its tool calls apart."""
+    return delta.index if isinstance(delta, ToolDelta) else type(delta)
+
+
+def text_in(delta: Delta) -> str:
+    if isinstance(delta, str):
+        return delta
+    return delta.text if isinstance(delta, Reasoning) else delta.arguments
+
+
+def with_text(delta: Delta, text: str) -> Delta:
+    if isinstance(delta, str):
+        return text
+    if isinstance(delta, Reasoning):
+        return Reasoning(text, delta.field)
+    return ToolDelta(delta.index, delta.id, delta.name, text)
+
+
 def reasoning_of(fields: dict[str, Any]) -> Reasoning | None:
     """Find the reasoning in a message or a delta. Some vLLM releases send it under both names."""
     for name in REASONING_FIELDS:

@@ -32,7 +32,7 @@ async def poll_one_session(ask: Asker, poll: Poll) -> rq.Reply:
     if poll.generation or not poll.wait_s:
         return await ask(poll)
     reply = await ask(replace(poll, wait_s=0.0))
-    if is_news(poll, reply) or (isinstance(reply, rq.Events) and reply.provisional):
+    if is_news(poll, reply) or (isinstance(reply, rq.Events) and reply.live and reply.live.pieces):
         return reply
     return await ask(replace(poll, generation=generation_in(reply)))
 

@@ -146,10 +146,16 @@ class ReadEvents(SessionRequest):
 
     after: int = 0
     wait_s: float = 0.0
-    tokens_after: int | None = None
-    """Also follow provisional model output from this cursor. Start at 0."""
+    tokens_after: str | None = None
+    """Also follow live text from this cursor. Start with an empty one."""
     cursor_at: float = 0.0
     """Unless 0: the time of the cursor's event. If that is another now, it is a `Conflict`."""
+    agents: tuple[str, ...] = ()
+    """Unless empty, the live text is only that of the calls with these agents' paths or labels."""
+    listener: Any = None
+    """Called with each `LiveUpdate` while the request waits. It is None between hosts."""
+    push_to: tuple[str, int] | None = None
+    """Between hosts: the address of the listener's host, and its number there."""
 
 
 class ReadMessages(SessionRequest):
@@ -262,7 +268,7 @@ class SessionEvent(Struct):
     """It is a question that has been answered or withdrawn."""
 
 
-class Provisional(Struct, omit_defaults=True):
+class Provisional(Struct, omit_defaults=True, gc=False):
     """Output that has not committed: more of a tool's or a model's `text`, of `reasoning`, or of
     a `tool_call`. `offset` counts the characters of all three that came before it, and 0 resets
     what was shown for that future."""
@@ -280,12 +286,14 @@ class Provisional(Struct, omit_defaults=True):
     """The tool or method that wrote `text`. Empty for a model."""
 
     @classmethod
-    def of(cls, future: str, offset: int, delta: Delta) -> "Provisional":
+    def of(
+        cls, future: str, offset: int, delta: Delta, label: str = "", tool: str = ""
+    ) -> "Provisional":
         if isinstance(delta, str):
-            return cls(future, offset, delta)
+            return cls(future, offset, delta, "", "", None, label, tool)
         if isinstance(delta, Reasoning):
-            return cls(future, offset, "", delta.text, delta.field)
-        return cls(future, offset, "", tool_call=delta)
+            return cls(future, offset, "", delta.text, delta.field, None, label, tool)
+        return cls(future, offset, "", "", "", delta, label, tool)
 
     @property
     def delta(self) -> Delta:
@@ -294,11 +302,19 @@ class Provisional(Struct, omit_defaults=True):
         return self.tool_call or self.text
 
 
+class LiveUpdate(Struct, array_like=True, gc=False):
+    """The pieces that take a viewer from the cursor `base` to `cursor`."""
+
+    base: str
+    cursor: str
+    pieces: list[Provisional]
+    chars: int
+
+
 class Events(Struct, tag=True, tag_field="type"):
     events: list[SessionEvent]
     status: SessionStatus
-    provisional: list[Provisional] = []
-    tokens_cursor: int = 0
+    live: LiveUpdate | None = None
 
 
 CANCEL, RESTART, END = "cancel", "restart", "end"
@@ -469,8 +485,8 @@ def value_bytes(reply: Reply) -> int:
         size = value_bytes(reply.status)
         for event in reply.events:
             size += len(event.value) + len(event.schema) + _ITEM_BYTES
-        for piece in reply.provisional:
-            size += len(piece.delta) + _ITEM_BYTES
+        if live := reply.live:
+            size += live.chars + _ITEM_BYTES * len(live.pieces)
         return size
     return reply.value_bytes if isinstance(reply, Oversize) else 0
 
@@ -497,6 +513,12 @@ class Told(Wire):
     ticket: str = ""
     large: SessionStatus | Events | None = None
     """In place of `reply`, which would cost each end one more copy of it."""
+
+
+class Pushed(Wire):
+    """A session's owner to another host: for the listeners with these numbers."""
+
+    updates: list[tuple[int, LiveUpdate]]
 
 
 class Chase(Wire):

@@ -62,7 +62,7 @@ class Invoke(Wire):
     lineage: str = ""
     """The token of the restore that made the cluster, if one did."""
     stream: bool = False
-    """A client is following the session's provisional output."""
+    """What it shows is to be kept for viewers."""
 
 
 class Run(Wire):
@@ -90,6 +90,8 @@ class Run(Wire):
     """Its session has been cancelled."""
     stays: bool = False
     """It may not move to a peer, since some servers have failed it."""
+    watched: bool = True
+    """False: if its work has `stream`, the controller keeps the text to itself until `Follow`."""
 
 
 class Done(Wire):
@@ -169,13 +171,35 @@ class Moved(Wire):
 
 
 class Tokens(Wire):
-    """Controller to host: provisional output of a step whose work has `stream`."""
+    """A piece of the live text of a step that is watched."""
 
     key: str
     attempt: int
     offset: int
     """Characters of this attempt that came before `text`."""
-    text: Delta
+    text: Delta | None
+    """Empty: the text so far is withdrawn. None: it answers a `Follow`, and no more has come."""
+    digest: int = 0
+    """The checksum of what came before."""
+    is_oldest: bool = False
+    """What came before has been forgotten."""
+
+
+class Texts(Wire):
+    """Controller to host: the pieces that are ready together."""
+
+    pieces: list[Tokens]
+
+
+class Follow(Wire):
+    """Host to controller: this step is watched. Send its text from this position on."""
+
+    instance: str
+    key: str
+    shard: int
+    epoch: int
+    offset: int
+    digest: int
 
 
 class Trial(Wire):

@@ -4,7 +4,6 @@ So the policy, retries, moves and reconciliation treat one like any other step. 
 the waiting client instead of the ledger, and no other host ever takes it over.
 """
 
-from collections import deque
 from itertools import count
 from math import inf
 
@@ -75,8 +74,6 @@ class DirectSteps:
         history = History(opened, wall, wall, 0)
         session = SessionState(opened.uid, opened.uid, tenant, event.shard, history, None, now)
         session.salt, session.caller = self._salts.of(tenant, tenant in state.ever_private), caller
-        if caller.on_piece is not None:
-            session.provisional, session.listened_s = deque(), inf
         name = f"{-event.shard.number:x}-{next(self._numbers)}/{ROOT}"
         agent = AgentState(history.first_start(opened.uid), "", session, name, None)
         turn = TurnInfo(opened.uid, tenant, root_of(pool), now, event.first, event.idle_s)

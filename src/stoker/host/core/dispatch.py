@@ -11,6 +11,7 @@ from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.elsewhere import awaits_longer, candidates, has_waited_out, patience_s
 from stoker.host.core.fleet import InstanceState, NodeState
 from stoker.host.core.lifecycle import move
+from stoker.host.core.live import LiveTexts
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import (
     BACKOFF,
@@ -44,7 +45,6 @@ BOUNCE_MAX_S = 1.0
 SHORT_STEP_S = 2.0
 SHORT_STEP_FLOOR_S = 0.05
 """For the count of late short steps: a step is never late before it is this old."""
-LISTENING_S = 60.0
 FLOWING_S = 15.0
 """Less than the silence after which a request is copied, so a copy can rescue a stalled stream."""
 DROPS_BYTES_MAX = MIB
@@ -61,6 +61,7 @@ class Dispatch:
     ) -> None:
         """`guard(session, work, *args)` does work whose failure must cost only that session."""
         self._guard = guard
+        self.live = LiveTexts(state, outbox)
         self._state = state
         self._outbox = outbox
         self._proposals = proposals
@@ -101,6 +102,7 @@ class Dispatch:
     def finish(self, step: StepState, drop: bool) -> None:
         """Its cancellation has committed, or its session is leaving this host."""
         move(self._state, step, OVER)
+        self.live.on_over(step, committed=drop)
         self._state.held_result_bytes -= self._state.held_results.pop(step, 0)
         if drop and step.instance is not None:
             self.drop(step.instance, step.key, step.session.shard.number)
@@ -115,6 +117,7 @@ class Dispatch:
         short = late = 0
         for step in steps:
             move(state, step, OVER)
+            self.live.on_over(step, committed=True)
             result, instance = step.result, step.instance
             assert result is not None
             if instance in servers:
@@ -164,6 +167,7 @@ class Dispatch:
         if step.instance is not None:
             self._counters["steps_adopted"] += 1
             move(self._state, step, SENT)
+            self.live.follow(step)
         elif go:
             self.route(step)
         else:
@@ -242,11 +246,12 @@ class Dispatch:
         if step.suspicion is not None:
             self.store_suspicion(step, replace(step.suspicion, strikes=0))
         work = self._invoke(step, whole) if call.chat is None else self._prompt(step, whole)
+        work.stream, watched = self.live.on_sending(step)
         hint = self._policy.hint(step, self._state.now)
         run = Run(
             instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
             work, call.timeout_s, hint, step.sends or 1, call.fingerprint, step.pool,
-            session.clean_up_limit > 0, step.tried is not None,
+            session.clean_up_limit > 0, step.tried is not None, watched,
         )  # fmt: skip
         self._outbox.append(SendToNode(self._servers[instance].node.member.address, run))
 
@@ -274,12 +279,8 @@ class Dispatch:
         salt, optional = session.salt
         return ChatDelta(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
-            salt, self._is_followed(session), step.suspicion, optional, verbatim,
+            salt, False, step.suspicion, optional, verbatim,
         )  # fmt: skip
-
-    def _is_followed(self, session: SessionState) -> bool:
-        is_recent = self._state.now < session.listened_s + LISTENING_S
-        return is_recent and session.provisional is not None
 
     def _invoke(self, step: StepState, whole: bool) -> Invoke:
         call, history = step.future.call, step.session.history
@@ -295,7 +296,7 @@ class Dispatch:
             target = Target(name, history.fence, order, item.init_args, version, state)
         return Invoke(
             call.name, call.args, history.opened.version, target, step.session.tenant,
-            history.loop_rules, self._state.lineage, self._is_followed(step.session),
+            history.loop_rules, self._state.lineage,
         )  # fmt: skip
 
     def drop(self, instance: str, key: str, shard_number: int) -> None:
@@ -332,7 +333,7 @@ class Dispatch:
             if self.is_flowing(copied):
                 return None
             attempt = copied.attempt  # A copy streams nothing, but withdraws the original's text.
-        if (step := self.current(tokens.key, attempt)) is not None:
+        if (step := self.current(tokens.key, attempt)) is not None and tokens.text is not None:
             step.shown_s = self._state.now if tokens.text else -inf
         return step
 

@@ -59,6 +59,10 @@ class Show(Struct, gc=False):
     tokens: Tokens
 
 
+class TextStirred(Struct, gc=False):
+    """Some viewers have live text to come."""
+
+
 class AnswerCaller(Struct, gc=False):
     caller: DirectCaller
     result: Result
@@ -66,6 +70,7 @@ class AnswerCaller(Struct, gc=False):
 
 Effect = (
     Show
+    | TextStirred
     | AnswerCaller
     | SendToNode
     | Append

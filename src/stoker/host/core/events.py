@@ -160,9 +160,20 @@ class DropEventsRequested(Struct):
 
 
 class Listen(Struct):
-    """A client wants its provisional output."""
+    """A client is about to watch its live text."""
 
     session: SessionState
+
+
+class Watch(Struct):
+    """A viewer of live text has come (1) or left (-1). The session need not be in memory."""
+
+    uid: str
+    tenant: str
+    """Empty for a gateway's session."""
+    agents: tuple[str, ...]
+    change: int
+    session: SessionState | None = None
 
 
 class ReleaseSandbox(Struct):
@@ -249,7 +260,7 @@ class Flush(Struct):
 Event = (
     ShardTaken | ShardRead | ShardLeaving | ShardLost | Unload | RecordsCommitted
     | OpenRequested | Loaded | Recovered | Replay | ReadFailed | EvictRequested | Deleted
-    | Wake | Post | CancelRequested | CloseRequested | Unpark | DropEventsRequested | Listen
+    | Wake | Post | CancelRequested | CloseRequested | Unpark | DropEventsRequested | Listen | Watch
     | ReleaseSandbox | ResumeDeferred | AnswerRequested
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released

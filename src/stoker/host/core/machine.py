@@ -31,8 +31,7 @@ from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.files import warm_until
 from stoker.host.storage.records import Finished, Rebound, Record
 from stoker.protocol.outcomes import Entry
-from stoker.protocol.requests import Provisional
-from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Returned, Tokens, Trial
+from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Returned, Texts, Trial
 from stoker.workflow.calls import Parked
 
 BROKEN = "Stoker failed to run it: see the host's log"
@@ -56,6 +55,7 @@ class HostCore:
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
         self._proposals, self._timelines = proposals, turns.timelines
         self._dispatch = dispatch = Dispatch(state, outbox, proposals, self._guard)
+        self.live = dispatch.live
         self._reports = reports = StepReports(state, outbox, proposals, dispatch)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
         self._calls = calls = CallHandler(state, proposals, dispatch, reports, turns)
@@ -85,7 +85,8 @@ class HostCore:
             ev.CloseRequested: lambda e: sessions.close(e.session, "closed"),
             ev.Unpark: lambda e: sessions.resume(e.session, e.request_id),
             ev.DropEventsRequested: lambda e: sessions.drop_events(e.session, e.through),
-            ev.Listen: lambda e: sessions.listen(e.session),
+            ev.Listen: self._on_listen,
+            ev.Watch: self._on_watch,
             ev.ReleaseSandbox: lambda e: bindings.release(e.session),
             ev.ResumeDeferred: self._on_resume,
             ev.DirectCalled: direct.begin,
@@ -97,7 +98,7 @@ class HostCore:
             Need: reports.on_need,
             Returned: reports.on_returned,
             Moved: reports.on_moved,
-            Tokens: self._on_tokens,
+            Texts: self._on_texts,
             Trial: self._on_trial,
             Released: bindings.on_released,
             ev.Reported: lambda e: state.fleet.on_report(e.address, e.report, state.now),
@@ -146,7 +147,7 @@ class HostCore:
                 return shard.sessions.get(id)
             case Released():
                 return self.state.bound.get(event.session)
-            case Done() | Kept() | Need() | Returned() | Moved() | Tokens() | Trial():
+            case Done() | Kept() | Need() | Returned() | Moved() | Trial():
                 return step.session if (step := self.state.steps.get(event.key)) else None
         return getattr(event, "session", None)
 
@@ -295,16 +296,26 @@ class HostCore:
         self._reports.on_trial(trial)
         answer_trial(self.state, self.outbox, trial)
 
-    def _on_tokens(self, tokens: Tokens) -> None:
-        if (step := self._dispatch.streaming(tokens)) is None:
-            return
-        if (caller := step.session.caller) is not None:
-            self.outbox.append(Show(caller, tokens))
-        else:
-            piece = Provisional.of(tokens.key.partition("/")[2], tokens.offset, tokens.text)
-            piece.label = step.future.call.label or step.future.owner.label
-            piece.tool = "" if step.chat else step.name
-            self._sessions.on_tokens(step.session, piece)
+    def _on_texts(self, texts: Texts) -> None:
+        for tokens in texts.pieces:
+            if (step := self._dispatch.streaming(tokens)) is None:
+                continue
+            if (caller := step.session.caller) is None:
+                self._guard(step.session, self.live.on_tokens, step, tokens)
+            else:
+                self.outbox.append(Show(caller, tokens))
+
+    def _on_listen(self, event: ev.Listen) -> None:
+        session = event.session
+        tenant = "" if session.is_gateway else session.tenant
+        self._on_watch(ev.Watch(session.uid, tenant, (), 0, session))
+
+    def _on_watch(self, event: ev.Watch) -> None:
+        if (
+            self.live.on_viewer(event.uid, event.tenant, event.agents, event.change)
+            and event.session
+        ):
+            self.live.follow_steps(event.session)
 
     def _on_membership(self, event: ev.MembershipChanged) -> None:
         self.state.fleet.on_membership(event.members, event.draining, self.state.now)
@@ -345,6 +356,7 @@ class HostCore:
             self._sessions.unpause(session)
         self._calls.review_fan_outs()
         self._direct.tick()
+        self.live.tick()
         self._timelines.tick()
         self._poll_policy()
 

@@ -1,7 +1,6 @@
 """A session in a host's memory: waking it, moving it on, and acting on its committed records."""
 
 import logging
-from collections import deque
 from functools import partial
 
 from stoker.host.core import unread, unsaved, upgrades
@@ -48,7 +47,6 @@ from stoker.host.storage.records import (
 from stoker.host.storage.stored import Stored
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Saved
-from stoker.protocol.requests import Provisional
 from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import Blocking, CallKind, OutcomeChanged, Parked, Unconfirmed
 
@@ -60,8 +58,6 @@ CALLS_AT_ONCE = 32
 """How many of a session's calls one event acts on. The rest wait for its tenant's next turn."""
 CLEAN_UP_BYTES = 256_000
 """What a cancelled session may still store while its tenant is paused."""
-PROVISIONAL_MAX, PROVISIONAL_CHARS_MAX = 4096, 2_000_000
-"""A client that falls further behind than this misses some provisional output."""
 
 
 class SessionHandler:
@@ -475,22 +471,6 @@ class SessionHandler:
             self.wake(session)  # No replay may begin while a record is on its way.
             if not session.finishing:
                 self._proposals.propose(session, Dropped(through))
-
-    def listen(self, session: SessionState) -> None:
-        session.listened_s = self._state.now
-        if session.provisional is None:
-            session.provisional = deque()
-            # Cursors rise across owners and evictions, so an old one never hides new text.
-            session.provisional_cursor = int(self._state.wall * 1e6)
-
-    def on_tokens(self, session: SessionState, piece: Provisional) -> None:
-        if (kept := session.provisional) is not None:
-            kept.append(piece)
-            session.provisional_chars += len(piece.text)
-            while len(kept) > PROVISIONAL_MAX or session.provisional_chars > PROVISIONAL_CHARS_MAX:
-                session.provisional_chars -= len(kept.popleft().text)
-            session.provisional_cursor += 1
-            notify(self._outbox, session)
 
     # After the commit
 

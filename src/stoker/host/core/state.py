@@ -37,7 +37,7 @@ from stoker.limits import GATEWAY_REPLY_BYTES_MAX, MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.direct import Listener
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
-from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
+from stoker.protocol.requests import GATEWAY_AGENT, Span, State
 from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import Call, ChatState, RunEnded
 
@@ -270,10 +270,6 @@ class SessionState:
     spans: list[Span] = field(default_factory=list)
     tracing: list[Traced] = field(default_factory=list)
     """On their way to the ledger. They are not `unsettled`, since nothing waits for them."""
-    provisional: deque[Provisional] | None = None
-    provisional_cursor: int = 0
-    provisional_chars: int = 0
-    listened_s: float = 0.0
     clock_origin: float = -inf
     """What its own clock would have shown when the host's monotonic one showed 0."""
     weighed_bytes: int = 0

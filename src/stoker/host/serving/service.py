@@ -29,6 +29,7 @@ from stoker.host.dry_replay import replay_dry
 from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.admission import AdmissionControl
+from stoker.host.serving.live import Follower, LivePusher
 from stoker.host.serving.views import (
     chat_messages,
     event_of,
@@ -86,11 +87,13 @@ class SessionService:
         program_for: Callable[[str], Program],
         peers: Peers,
         tenants: Tenants,
+        live: LivePusher,
     ) -> None:
         self._rt = runtime
         self._admission = admission
         self._peers = peers
         self._tenants = tenants
+        self._live = live
         self._program_for = program_for
 
     async def serve(self, manager: ShardManager, request: rq.SessionRequest) -> rq.Reply:
@@ -111,7 +114,7 @@ class SessionService:
         if isinstance(request, rq.Open):
             return await self._open(manager, request)
         if isinstance(request, rq.ReadEvents):
-            return await self._poll(manager, request)
+            return await self._read_events(manager, request)
         if isinstance(request, rq.Describe):
             return await self._describe(manager, request)
         if isinstance(request, rq.ReadGeneration):
@@ -516,7 +519,20 @@ class SessionService:
         await self._barrier(manager.shard, key)
         return status
 
-    async def _poll(self, manager: ShardManager, request: rq.ReadEvents) -> rq.Events:
+    async def _read_events(self, manager: ShardManager, request: rq.ReadEvents) -> rq.Events:
+        if request.tokens_after is None:
+            return await self._poll(manager, request)
+        follower = Follower(request, manager.shard)
+        try:
+            page = await self._poll(manager, request, follower)
+            page.live = self._live.last_update(follower)
+            return page
+        finally:
+            self._live.detach(follower)
+
+    async def _poll(
+        self, manager: ShardManager, request: rq.ReadEvents, follower: Follower | None = None
+    ) -> rq.Events:
         """A poll that waits is mostly ended by the commit that it needs, and so costs none."""
         shard, id, now = manager.shard, naming.key_of(manager.shard, request), self._rt.now
         deadline_s, fresh_seq = now() + request.wait_s, shard.log.unbuilt
@@ -536,34 +552,21 @@ class SessionService:
                 and deadline_s < now() + STATUS_WAIT_S
             ):
                 await self._await_replay(shard, found, waited_s=POLL_WAITED_S)
-            page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
+            page = rq.Events([], status_of(self._rt, id, found))
             if isinstance(found, SessionState):
                 _check_cursor(found, request.after, request.cursor_at)
                 page.events = _events_of(found, request.after)
-                self._add_tokens(page, found, request)
+            if follower is not None:
+                self._live.attach(follower, id, found)
             left_s, parked = deadline_s - now(), found.state == "parked"
             over = found.state in _OVER  # Even an end needs proof: its id may have been reused.
-            if page.provisional and not over and not page.events:
-                return page
             parking = parked and isinstance(found, SessionState) and found.unsettled
-            if not page.events and not over and left_s > 0.002:
+            if not (page.events or over or (follower and follower.held)) and left_s > 0.002:
                 await self._await_news(shard, id, left_s)
             elif shard.log.applied >= fresh_seq and not parking:
                 return page
             else:
                 await self._barrier(shard, id)
-
-    def _add_tokens(self, page: rq.Events, session: SessionState, request: rq.ReadEvents) -> None:
-        if request.tokens_after is None:
-            return
-        self._rt.handle(events.Listen(session))
-        assert session.provisional is not None
-        unseen = max(session.provisional_cursor - request.tokens_after, 0)
-        pieces = list(islice(reversed(session.provisional), unseen))[::-1]
-        if not request.tokens_after:  # A new stream is not shown the steps that are over.
-            steps = self._rt.state.steps
-            pieces = [piece for piece in pieces if f"{session.uid}/{piece.future}" in steps]
-        page.provisional, page.tokens_cursor = pieces, session.provisional_cursor
 
 
 def _require_owned(shard: Shard) -> None:

@@ -1,0 +1,255 @@
+"""Which calls are streamed and watched, and the owner's copy of their live text.
+
+A controller keeps the text of each call that it streams, and sends it on only if it is watched. So
+whatever this copy lacks, after a lost message, a takeover or a viewer's late arrival, it asks for
+with `Follow`. See journal/live-text.md.
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from math import inf
+
+from msgspec import json
+
+from stoker.host.core.effects import Outbox, SendToNode, TextStirred
+from stoker.host.core.state import SENT, HostState, SessionState, ShardState, StepState
+from stoker.protocol.live import OUTPUT_CHARS_MAX, REPLY_CHARS_MAX, START, LiveText
+from stoker.protocol.outcomes import OK
+from stoker.protocol.steps import Follow, Tokens
+
+EVERY_AGENT = ""
+LINGER_S = 5.0
+"""A viewer's choice outlasts its request by this long, which covers the time until its next."""
+TENANT_WATCHES_S = 600.0
+"""A reply can be shown from its start only if it is streamed from its start. So once a tenant has
+had a viewer, all its calls are streamed for this long. A tenant with no viewers pays nothing."""
+ENDED_S = 30.0
+"""The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
+ASK_AGAIN_S = 0.2
+_STIRRED = TextStirred()
+
+
+@dataclass(slots=True, eq=False)
+class LiveCall:
+    future: str
+    agent: str
+    label: str
+    tool: str
+    step: StepState | None = None
+    """None once it has committed."""
+    text: LiveText | None = None
+    """None until its controller has been heard."""
+    attempt: int = 0
+    """The attempt that `text` is of."""
+    number: int = 0
+    """Once it has committed: its place among the ends of its session's calls, across owners."""
+    reply: bytes = b""
+    """The committed message, until a viewer needs `text` to be completed from it."""
+
+    def current_text(self) -> LiveText | None:
+        if self.reply:
+            self.text = self.text or LiveText(REPLY_CHARS_MAX)
+            self.text.complete(json.decode(self.reply))
+            self.reply = b""
+        return self.text
+
+
+@dataclass(slots=True, eq=False)
+class Audience:
+    """What is watched of one session. It may outlast the session's stay in memory."""
+
+    uid: str
+    viewers: dict[str, int] = field(default_factory=dict)
+    """How many have chosen each agent's path or label."""
+    until_s: dict[str, float] = field(default_factory=dict)
+    """For how long each choice holds."""
+    calls: dict[str, LiveCall] = field(default_factory=dict)
+    ended: deque[LiveCall] = field(default_factory=deque)
+    expires_s: float = 0.0
+
+    def wants(self, name: str, now: float) -> bool:
+        return self.until_s.get(name, -inf) > now
+
+
+class LiveTexts:
+    def __init__(self, state: HostState, outbox: Outbox) -> None:
+        self._state = state
+        self._outbox = outbox
+        self.audiences: dict[str, Audience] = {}
+        """By their sessions' uids."""
+        self.stirred: dict[Audience, None] = {}
+        """Those whose viewers have text to come. The shell takes them."""
+        self._tenants_until_s: dict[str, float] = {}
+        self._asked_s: dict[LiveCall, float] = {}
+        """The calls whose controllers have yet to answer a `Follow`."""
+        self._expiries = deque[tuple[float, Audience, LiveCall | None]]()
+        self._ends = 0
+
+    def last_number(self, shard: ShardState) -> int:
+        return shard.epoch << 40 | self._ends
+
+    # From viewers
+
+    def on_viewer(self, uid: str, tenant: str, agents: tuple[str, ...], change: int) -> bool:
+        """A viewer has come (1), has left (-1), or is expected (0). Returns whether some agent is
+        watched that was not. A gateway's sessions give no `tenant`: nobody joins those late."""
+        now, audience, is_new = self._state.now, self._audience(uid), False
+        if tenant:
+            self._tenants_until_s[tenant] = now + TENANT_WATCHES_S
+        for name in agents or (EVERY_AGENT,):
+            is_new |= not audience.wants(name, now)
+            if count := audience.viewers.pop(name, 0) + change:
+                audience.viewers[name] = count
+            audience.until_s[name] = inf if count else now + LINGER_S
+        if is_new:
+            audience.until_s = {it: at_s for it, at_s in audience.until_s.items() if at_s > now}
+        if audience.expires_s < now + LINGER_S:
+            self._keep(audience, None)
+        return is_new
+
+    def follow_steps(self, session: SessionState) -> None:
+        for step in _steps_of(session):
+            if step.phase is SENT:
+                self.follow(step)
+
+    # From the dispatch
+
+    def on_sending(self, step: StepState) -> tuple[bool, bool]:
+        """Whether to stream the attempt, and whether it is watched."""
+        if (caller := step.session.caller) is not None:
+            return (caller.on_piece is not None,) * 2
+        if self.audiences and (call := self._call(step)):
+            self._asked_s.pop(call, None)
+            return True, True
+        return self._tenant_watches(step.session), False
+
+    def follow(self, step: StepState) -> None:
+        """Ask for the text of a step that is under way, if it is watched and has not been."""
+        if not (audience := self.audiences.get(step.session.uid)):
+            return
+        if _future_of(step) not in audience.calls and (call := self._call(step)):
+            self._ask(call)
+
+    def on_tokens(self, step: StepState, tokens: Tokens) -> None:
+        audience = self.audiences.get(step.session.uid)
+        if audience is None or not (call := audience.calls.get(tokens.key.partition("/")[2])):
+            return
+        position, delta, text = (tokens.offset, tokens.digest), tokens.text, call.text
+        is_other = call.attempt != tokens.attempt or delta == ""
+        if text is None or is_other or not text.merge(position, delta or ""):
+            if position != START and not tokens.is_oldest:
+                if call not in self._asked_s:
+                    self._ask(call)
+                return
+            call.text = LiveText(OUTPUT_CHARS_MAX if call.tool else REPLY_CHARS_MAX, position)
+            call.text.append(delta or "")
+            call.attempt = tokens.attempt
+        if self._asked_s:
+            self._asked_s.pop(call, None)
+        self._stir(audience)
+
+    def on_over(self, step: StepState, committed: bool) -> None:
+        """Its outcome has committed, or else its session is leaving this host."""
+        session, result = step.session, step.result
+        audience = self.audiences.get(session.uid)
+        call = audience.calls.get(_future_of(step)) if audience else None
+        if audience and call and call.step is step:
+            del audience.calls[call.future]
+            self._asked_s.pop(call, None)
+            call.step = None
+        elif step.chat and (not step.sends or self._tenant_watches(session)):
+            call = _new_call(step)  # An earlier owner's viewers may have yet to find this one.
+        else:
+            return
+        if not committed or session.caller is not None:
+            return
+        if step.chat and result is not None and not session.is_gateway:
+            if result.status is OK:
+                call.reply = result.value
+            else:
+                call.text = LiveText(REPLY_CHARS_MAX)
+        self._ends += 1
+        call.number, audience = self.last_number(session.shard), self._audience(session.uid)
+        audience.ended.append(call)
+        self._keep(audience, call)
+        self._stir(audience)
+
+    def text_of(self, step: StepState) -> LiveText | None:
+        audience = self.audiences.get(step.session.uid)
+        call = audience.calls.get(_future_of(step)) if audience else None
+        return call.text if call else None
+
+    def tick(self) -> None:
+        now, expiries = self._state.now, self._expiries
+        for call in [it for it, asked_s in self._asked_s.items() if now >= asked_s + ASK_AGAIN_S]:
+            self._ask(call)
+        while expiries and expiries[0][0] <= now:
+            _, audience, ended = expiries.popleft()
+            if ended is not None:
+                audience.ended.popleft()
+            is_idle = not (audience.viewers or audience.calls or audience.ended)
+            if audience.expires_s <= now and is_idle:
+                self.audiences.pop(audience.uid, None)
+            elif audience.expires_s <= now:
+                self._keep(audience, None)
+
+    # The books
+
+    def _tenant_watches(self, session: SessionState) -> bool:
+        watches = self._tenants_until_s.get(session.tenant, -inf) > self._state.now
+        return watches and not session.is_gateway
+
+    def _audience(self, uid: str) -> Audience:
+        if (audience := self.audiences.get(uid)) is None:
+            audience = self.audiences[uid] = Audience(uid)
+        return audience
+
+    def _keep(self, audience: Audience, ended: LiveCall | None) -> None:
+        audience.expires_s = self._state.now + ENDED_S
+        self._expiries.append((audience.expires_s, audience, ended))
+
+    def _call(self, step: StepState) -> LiveCall | None:
+        """None: it is not watched. Once it is, it stays so until it ends."""
+        if (audience := self.audiences.get(step.session.uid)) is None:
+            return None
+        if (call := audience.calls.get(_future_of(step))) and call.step is step:
+            return call
+        call, now = _new_call(step), self._state.now
+        if not any(audience.wants(name, now) for name in (EVERY_AGENT, call.agent, call.label)):
+            return None
+        call.step, audience.calls[call.future] = step, call
+        return call
+
+    def _ask(self, call: LiveCall) -> None:
+        state, step = self._state, call.step
+        assert step is not None
+        self._asked_s[call] = state.now
+        if step.phase is SENT and (server := state.fleet.servers.get(step.instance or "")):
+            state.counters["texts_asked_for"] += 1
+            is_current = call.text is not None and step.attempt in (0, call.attempt)
+            position = call.text.end if call.text and is_current else START
+            shard, name = step.session.shard, server.instance.name
+            follow = Follow(name, step.key, shard.number, shard.epoch, *position)
+            self._outbox.append(SendToNode(server.node.member.address, follow))
+
+    def _stir(self, audience: Audience) -> None:
+        if audience.viewers:
+            if not self.stirred:
+                self._outbox.append(_STIRRED)
+            self.stirred[audience] = None
+
+
+def _future_of(step: StepState) -> str:
+    return step.key.partition("/")[2]
+
+
+def _new_call(step: StepState) -> LiveCall:
+    call, agent = step.future.call, step.future.owner
+    label, tool = call.label or agent.label, "" if step.chat else step.name
+    return LiveCall(_future_of(step), agent.start.agent, label, tool)
+
+
+def _steps_of(session: SessionState) -> Iterator[StepState]:
+    for agent in session.tree.live.values() if session.tree else ():
+        yield from (future.step for future in agent.futures.values() if future.step)

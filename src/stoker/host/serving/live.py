@@ -1,0 +1,265 @@
+"""Pushes live text from a session's owner to the hosts that hold its viewers' connections.
+
+A viewer's long poll for events is its subscription. That has been routed and authorised like any
+other request, and it ends when the shard moves or the viewer leaves. It brings the viewer's cursor,
+so an owner remembers nothing of a viewer between polls. See journal/live-text.md.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from itertools import count, islice, takewhile
+
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from stoker.context import NodeContext
+from stoker.errors import Unauthorized, Unavailable
+from stoker.host.core import events
+from stoker.host.core.live import Audience, LiveCall
+from stoker.host.core.state import SessionState
+from stoker.host.runtime import Runtime
+from stoker.host.shards.shard import Shard
+from stoker.host.storage.records import Row
+from stoker.limits import MIB
+from stoker.protocol import requests as rq
+from stoker.protocol.live import START, Position
+from stoker.protocol.outcomes import OK
+
+PUSH_S = 0.02
+"""The least time between a host's pushes. Each confirms its viewers' tokens with one read."""
+PUSHED_CHARS_MAX = 16_000
+"""More text goes in the poll's reply, for which the viewer's host makes room first."""
+UPDATE_CHARS_MAX = 4 * MIB
+VIEWERS_AT_ONCE = 128
+"""Of one session, in one push. With more, each gets its text less often, in larger pieces."""
+
+
+class Follower:
+    """One waiting poll, and how much its viewer has of each call.
+
+    As a cursor that is `SINCE,FUTURE:OFFSET:CHECKSUM,...`. The viewer has all of the calls whose
+    ends have numbers up to `SINCE`, and these starts of the others."""
+
+    __slots__ = (
+        "agents", "audience", "credential", "cursor", "held", "id", "place", "positions", "shard",
+        "since", "tenant",
+    )  # fmt: skip
+
+    def __init__(self, request: rq.ReadEvents, shard: Shard) -> None:
+        self.shard, self.id, self.tenant = shard, "", ""
+        self.agents, self.place = request.agents, request.push_to
+        self.credential = rq.CREDENTIAL.get()
+        self.audience: Audience | None = None
+        self.held: rq.LiveUpdate | None = None
+        """An update that is too large to push. It ends the poll."""
+        self.cursor = request.tokens_after or ""
+        since, *places = self.cursor.split(",")
+        self.since = int(since or "-1", 16)
+        self.positions: dict[str, Position] = {}
+        for place in places:
+            future, offset, digest = place.split(":")
+            self.positions[future] = int(offset), int(digest, 16)
+
+    def update(self, recovered: list[LiveCall] | None = None) -> rq.LiveUpdate:
+        """What the viewer lacks. It is taken to have that from now on."""
+        audience, pieces, room = self.audience, list[rq.Provisional](), UPDATE_CHARS_MAX
+        assert audience is not None
+        for call in recovered or ():
+            room -= self._add(call, pieces)
+            self.positions.pop(call.future, None)
+        if audience.ended and audience.ended[-1].number > self.since:
+            unseen = [*takewhile(lambda call: call.number > self.since, reversed(audience.ended))]
+            while unseen and room > 0:
+                room -= self._add(call := unseen.pop(), pieces)
+                self.positions.pop(call.future, None)
+                self.since = call.number
+        for call in audience.calls.values():
+            if room > 0:
+                room -= self._add(call, pieces)
+        places = [f",{future}:{at[0]}:{at[1]:x}" for future, at in self.positions.items()]
+        base, self.cursor = self.cursor, f"{self.since:x}{''.join(places)}"
+        return rq.LiveUpdate(base, self.cursor, pieces, UPDATE_CHARS_MAX - room)
+
+    def _add(self, call: LiveCall, pieces: list[rq.Provisional]) -> int:
+        """Returns how many characters it has added."""
+        future, agents = call.future, self.agents
+        had = self.positions.get(future, START)
+        if agents and had is START and call.agent not in agents and call.label not in agents:
+            return 0
+        if (text := call.current_text()) is None or had == text.end:
+            return 0
+        (offset, _), deltas = position, _ = text.read(had)
+        if position != had and had != START and (not deltas or 0 < offset <= had[0]):
+            pieces.append(rq.Provisional(future, 0, "", label=call.label, tool=call.tool))
+        for delta in deltas:
+            pieces.append(rq.Provisional.of(future, offset, delta, call.label, call.tool))
+            offset += len(delta)
+        self.positions[future] = text.end
+        return offset - position[0]
+
+
+class LivePusher:
+    def __init__(
+        self, ctx: NodeContext, runtime: Runtime, catch_up: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._endpoint, self._tenants = ctx.endpoint, ctx.tenants
+        self._rt, self._live = runtime, runtime.live
+        self._catch_up = catch_up
+        self._listeners: dict[int, Callable[[rq.LiveUpdate], None]] = {}
+        """Those of the viewers whose connections this host holds."""
+        self._serials = count(xxh3_64_intdigest(ctx.incarnation.encode()) >> 16)
+        self._followers: dict[Audience, dict[Follower, None]] = {}
+        """For each session, the one that has waited longest first."""
+        self._owed: dict[Audience, int] = {}
+        """For a session with many, how many have yet to have its latest text."""
+
+    # At the viewer's host
+
+    @contextmanager
+    def listening(self, request: rq.ReadEvents) -> Iterator[rq.ReadEvents]:
+        """Gives the request as it can be sent to another host."""
+        self._listeners[serial := next(self._serials)] = request.listener
+        try:
+            yield replace(request, listener=None, push_to=(self._endpoint.address, serial))
+        finally:
+            del self._listeners[serial]
+
+    def on_pushed(self, pushed: rq.Pushed) -> None:
+        for serial, update in pushed.updates:
+            if listener := self._listeners.get(serial):
+                listener(update)
+
+    # At the owner
+
+    def attach(self, follower: Follower, id: str, found: SessionState | Row) -> None:
+        if follower.audience is not None:
+            return
+        shard, uid = follower.shard, follower.shard.uid_of(id)
+        session = found if isinstance(found, SessionState) else None
+        agent = found.history.opened.agent if isinstance(found, SessionState) else found.agent
+        follower.id, follower.tenant = id, "" if agent == rq.GATEWAY_AGENT else found.tenant
+        self._rt.handle(events.Watch(uid, follower.tenant, follower.agents, 1, session))
+        audience = follower.audience = self._live.audiences[uid]
+        if follower.since < 0:  # A new viewer is not shown the calls that are over.
+            follower.since = self._live.last_number(shard.state)
+        if follower.place is not None:
+            self._followers.setdefault(audience, {})[follower] = None
+            if audience.calls or audience.ended:
+                self._live.stirred[audience] = None
+                self._rt.text_stirred.set()
+
+    def detach(self, follower: Follower) -> None:
+        if (audience := follower.audience) is None:
+            return
+        self._rt.handle(events.Watch(audience.uid, follower.tenant, follower.agents, -1))
+        if follower.place is not None:
+            del self._followers[audience][follower]
+            if not self._followers[audience]:
+                del self._followers[audience]
+
+    def last_update(self, follower: Follower) -> rq.LiveUpdate:
+        """For the poll's reply, so that no event comes before the text of the calls before it."""
+        update = follower.update(self._recover(follower))
+        if held := follower.held:
+            pieces, chars = held.pieces + update.pieces, held.chars + update.chars
+            return rq.LiveUpdate(held.base, update.cursor, pieces, chars)
+        return update
+
+    def _recover(self, follower: Follower) -> list[LiveCall]:
+        """The calls that the viewer has a start of, and that ended elsewhere or long ago."""
+        audience, shard = follower.audience, follower.shard
+        assert audience is not None
+        if not (unknown := follower.positions.keys() - audience.calls.keys()):
+            return []
+        session = shard.sessions.get(follower.id)
+        if session is not None and session.waking:
+            return []
+        unknown -= {call.future for call in audience.ended if call.number > follower.since}
+        under_way = self._rt.state.steps
+        over = [future for future in sorted(unknown) if f"{audience.uid}/{future}" not in under_way]
+        return [_from_journal(session, future) for future in over]
+
+    async def run(self) -> None:
+        stirred, now = self._rt.text_stirred, self._rt.now
+        while True:
+            await stirred.wait()
+            stirred.clear()
+            began_s = now()
+            if updates := self._collect():
+                await self._push(updates)
+                await asyncio.sleep(began_s + PUSH_S - now())
+            elif self._owed:
+                await asyncio.sleep(PUSH_S)
+            if self._owed:
+                stirred.set()
+
+    def _collect(self) -> list[tuple[Follower, rq.LiveUpdate]]:
+        stirred, self._live.stirred = self._live.stirred, {}
+        owed, self._owed, updates = self._owed, {}, []
+        for audience in owed | stirred if owed else stirred:
+            if not (waiting := self._followers.get(audience)):
+                continue
+            followers = [*islice(waiting, VIEWERS_AT_ONCE)]
+            if len(waiting) > VIEWERS_AT_ONCE:
+                due = len(waiting) if audience in stirred else owed[audience]
+                if due > VIEWERS_AT_ONCE:
+                    self._owed[audience] = due - VIEWERS_AT_ONCE
+                for follower in followers:
+                    waiting[follower] = waiting.pop(follower)
+            for follower in followers:
+                if follower.held is None and (update := self._next_update(follower)):
+                    updates.append((follower, update))
+        return updates
+
+    def _next_update(self, follower: Follower) -> rq.LiveUpdate | None:
+        update = follower.update()
+        if not update.pieces:
+            follower.cursor = update.base  # The viewer hears of the new one with its next piece.
+            return None
+        if update.chars > PUSHED_CHARS_MAX:
+            follower.held = update
+            follower.shard.notify(follower.id)
+            return None
+        return update
+
+    async def _push(self, updates: list[tuple[Follower, rq.LiveUpdate]]) -> None:
+        """As for any read, a token's rights are confirmed after the text exists. A viewer whose
+        push is left out sees a gap, and its own next request is refused."""
+        try:
+            if any(follower.credential for follower, _ in updates):
+                await self._catch_up()
+        except Unavailable:
+            return
+        batches = defaultdict[str, list[tuple[int, rq.LiveUpdate]]](list)
+        for follower, update in updates:
+            try:
+                self._tenants.verify(follower.credential)
+            except Unauthorized:
+                follower.held = update
+                follower.shard.notify(follower.id)
+                continue
+            assert follower.place is not None
+            batches[follower.place[0]].append((follower.place[1], update))
+        for address, batch in batches.items():
+            if address == self._endpoint.address:
+                self.on_pushed(rq.Pushed(batch))
+            else:
+                self._endpoint.send(address, rq.Pushed(batch))
+
+
+def _from_journal(session: SessionState | None, future: str) -> LiveCall:
+    """The journal has a model's reply for as long as its agent lives."""
+    path, _, index = future.rpartition(".")
+    call = LiveCall(future, path, "", "")
+    if session is None or session.is_gateway:
+        return call
+    if session.tree and (agent := session.tree.live.get(path)):
+        call.label = agent.label
+    for entry in reversed(session.history.journals.get(path, ())):
+        if entry.index == int(index):
+            if entry.status is OK and entry.finish_reason:
+                call.reply = bytes(entry.value)
+            break
+    return call

@@ -1,0 +1,142 @@
+"""A viewer gets every word of an attempt once, whenever it comes and whatever fails."""
+
+import asyncio
+
+import pytest
+
+import stoker
+from stoker.host.core import live
+from stoker.protocol import requests as rq
+from tests.host.test_deposed import id_on
+from tests.live.rig import WORD_S, Viewer, reply_to, simulated
+
+MIXED = [[40, 6, 60, 3, 30], [100, 30], [5] * 20]
+
+
+def client_at(c, *hosts):
+    return stoker.AsyncClient([c.sessions()[int(name[-1])] for name in hosts], timeout_s=60)
+
+
+async def watched(c, counts, through=("host-1",), **options):
+    """A session of host-0 that has just begun, and a viewer at other hosts."""
+    session = await c.user.open("team", {"counts": counts}, id=id_on(c, "host-0"))
+    viewer = Viewer(client_at(c, *through).session(session.id), **options)
+    await asyncio.sleep(0.5)
+    await session.send(True)
+    return session, viewer
+
+
+@simulated(hosts=3)
+async def test_text_comes_as_it_is_made_and_needs_no_request(c):
+    _, viewer = await watched(c, [[100]])
+    await asyncio.sleep(1)
+    asked, ask = [], c.hosts["host-0"]._router.answer
+    c.hosts["host-0"]._router.answer = lambda request: asked.append(request) or ask(request)
+    await asyncio.sleep(40 * WORD_S)
+    assert 55 <= len(viewer.texts["0.1.0"].split()) <= 60 and not asked
+    await viewer.has_every_word_once()
+
+
+@simulated(hosts=3)
+async def test_a_late_viewer_gets_the_calls_under_way_from_their_start(c):
+    session = await c.user.open("team", {"counts": [[5, 200], [100]]}, stream=True)
+    await asyncio.sleep(2 * live.LINGER_S)
+    await session.send(True)
+    await asyncio.sleep(3)
+    assert not any(completion.is_watched() for _, completion in c.requests)
+    viewer = Viewer(session)
+    await asyncio.sleep(0.2)
+    assert sorted(text[:16] for text in viewer.texts.values()) == [
+        "m0-1-0 m0-1-1 m0",
+        "m1-0-0 m1-0-1 m1",
+    ]
+    await viewer.task
+    assert sorted(viewer.texts.values()) == viewer.event.value[1:] and len(c.requests) == 3
+
+
+@simulated(hosts=1)
+async def test_only_a_tenant_that_has_had_a_viewer_pays_for_streams(c):
+    async def is_streamed(tenant):
+        session = await c.user.open("team", {"counts": [[2]]}, tenant=tenant)
+        await session.send(True)
+        await session.next_event()
+        return c.requests[-1][1].on_text is not None
+
+    assert not await is_streamed("ann")
+    await c.user.open("team", {"counts": []}, tenant="ann", stream=True)
+    assert await is_streamed("ann") and not await is_streamed("bob")
+    await asyncio.sleep(live.TENANT_WATCHES_S)
+    assert not await is_streamed("ann") and not c.hosts["host-0"]._rt.live.audiences
+
+
+@simulated(hosts=3)
+async def test_a_reply_that_could_not_be_streamed_comes_whole_before_the_event(c):
+    session = await c.user.open("team", {"counts": [[60]]})
+    await session.send(True)
+    await asyncio.sleep(1)
+    await Viewer(session).has_every_word_once()
+
+
+@simulated(hosts=3)
+async def test_each_viewer_chooses_its_agents(c):
+    session, by_label = await watched(c, [[20], [20], [20]], agents=["m0"])
+    by_path = Viewer(session, agents=["0.2"])
+    await asyncio.gather(by_label.task, by_path.task)
+    assert by_label.texts == {"0.1.0": reply_to("m0-0- 20")}
+    assert by_path.texts == {"0.2.0": reply_to("m1-0- 20")}
+    watching = {prompt[:2]: completion.is_watched() for prompt, completion in c.requests}
+    assert watching == {"m0": True, "m1": True, "m2": False}
+
+
+@simulated(hosts=3)
+async def test_a_late_viewer_gets_a_tools_output_from_its_start(c):
+    session = await c.user.open("builder", {"lines": 100}, stream=True)
+    await asyncio.sleep(2 * live.LINGER_S)
+    await session.send(True)
+    await asyncio.sleep(2)
+    await (viewer := Viewer(session)).task
+    assert viewer.texts == {"0.1": reply_to("line 100")} and viewer.pieces[0].tool == "build"
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("fault", ["kill owner", "drain owner", "kill front", "kill both"])
+@simulated(hosts=4)
+async def test_every_word_comes_once_through_a_fault(c, fault, seed):
+    through = ("host-0", "host-2") if fault == "kill both" else ("host-1", "host-2")
+    _, viewer = await watched(c, MIXED, through)
+    await asyncio.sleep(0.9 + 0.417 * seed)
+    if fault == "drain owner":
+        await c.hosts["host-3"].ask(rq.Drain("host-0"))
+    else:
+        c.kill("host-1" if fault == "kill front" else "host-0")
+    await viewer.has_every_word_once()
+
+
+@pytest.mark.parametrize("seed", range(10))
+@simulated(hosts=3)
+async def test_every_word_comes_once_though_messages_are_lost_repeated_and_late(c, seed):
+    _, viewer = await watched(c, MIXED)
+    c.weather.loss = c.weather.duplication = c.weather.reordering = 0.05
+    c.weather.copying = True
+    await viewer.has_every_word_once()
+
+
+@simulated(hosts=3)
+async def test_a_call_that_runs_again_starts_over(c):
+    _, viewer = await watched(c, [[100]])
+    await asyncio.sleep(2)
+    nodes = [node.name for node in c.config.nodes if node.role == "instances"]
+    await c.fault("kill", "instances", nodes, 0.5)
+    await viewer.task
+    assert list(viewer.texts.values()) == viewer.event.value and viewer.restarts == 1
+
+
+@simulated(hosts=3)
+async def test_a_crowd_of_viewers_all_get_the_text_as_it_is_made(c):
+    session = await c.user.open("team", {"counts": [[60]]})
+    viewers = [Viewer(c.user.session(session.id)) for _ in range(300)]
+    await asyncio.sleep(1)
+    await session.send(True)
+    await asyncio.sleep(2)
+    assert min(len(viewer.texts["0.1.0"].split()) for viewer in viewers) > 30
+    await asyncio.gather(*(viewer.has_every_word_once() for viewer in viewers))
