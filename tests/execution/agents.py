@@ -276,6 +276,12 @@ async def writer(seconds: float) -> bool:
 
 
 @app.agent
+async def distracted() -> None:
+    echo()
+    await stoker.receive()
+
+
+@app.agent
 async def forgetful() -> None:
     """Holds a failure and a message. Its background work goes on while it cleans up."""
     stoker.receive()

@@ -462,8 +462,8 @@ async def test_work_on_values_does_not_count_as_an_agents_own(short_limit, core)
     assert await result_of(core, "writer", seconds=5 * watchdog.BLOCKING_S_MAX) is True
 
 
-async def test_a_worker_lists_the_calls_that_an_agent_is_not_waiting_for(core):
-    task = core.start("forgetful")
+async def test_a_worker_lists_the_calls_that_an_agent_is_waiting_for(core):
+    task = core.start("distracted")
     calls = (await core.settled(task)).calls
-    started = [call.index for call in calls if call.kind is CallKind.TOOL]
-    assert [*await core.executor.idle_calls(task)] == [*started, started[-1] + 1]
+    awaited = [call.index for call in calls if call.kind is not CallKind.TOOL]
+    assert [*await core.executor.awaited_calls(task)] == awaited and len(calls) > len(awaited) == 1

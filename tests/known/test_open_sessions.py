@@ -110,17 +110,6 @@ async def test_what_was_spent_just_before_a_cell_was_lost_counts(c):
     assert opened is None
 
 
-@known("only a running agent can say what it waits for")
-def test_the_path_of_a_closed_turn_is_the_call_that_was_awaited():
-    async def story(c):
-        session = await c.user.open("job", {"how": "background"})
-        await asyncio.sleep(2)
-        await session.close()
-        return await session.timeline()
-
-    assert path(play(story)) == ["work"]
-
-
 @known("only a replay knows that a failure has been handled since the session came to rest")
 @simulated(hosts=1)
 async def test_a_close_during_a_stalled_replay_lists_no_handled_failure(c, endless_replays):
@@ -134,11 +123,10 @@ async def test_a_close_during_a_stalled_replay_lists_no_handled_failure(c, endle
     assert not (await session.close()).unhandled
 
 
-@known("`wait` and `TaskGroup` do not show their calls, so every awaited call may be one")
-def test_a_background_task_is_not_on_the_path_of_an_agent_in_a_wait():
+@known("the first call that a timeout's step cancels is taken for the one that it interrupted")
+def test_a_timeout_in_a_wait_is_not_put_down_to_a_call_that_its_clean_up_cancels():
     async def story(c):
-        session = await c.user.open("job", {"how": "background task and a wait"})
-        await asyncio.sleep(2)
+        await (session := await c.user.open("job", {"how": "timeout in a wait"})).result()
         return await session.timeline()
 
-    assert path(play(story)) == ["work"]
+    assert "aside" not in path(play(story))

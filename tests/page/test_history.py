@@ -47,6 +47,18 @@ async def job(how: str, ends: bool = True) -> None:
             other = aside(600)
             await asyncio.sleep(5)
             other.cancel()
+        case "background and a question":
+            aside(600)
+            await stoker.ask_user("May I?")
+        case "background task and a sleep":
+            task = asyncio.gather(aside(600))
+            await asyncio.sleep(500)
+        case "timeout in a wait":
+            other, slow = aside(600), work(9)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(5):
+                    await asyncio.wait([slow])
+            other.cancel()
         case "background task":
             task = asyncio.gather(aside(600))
             await work(5)
@@ -401,3 +413,55 @@ def test_the_path_of_a_turn_under_way_is_the_call_that_is_awaited(how, calls):
         return await session.timeline()
 
     assert path(play(story)) == calls
+
+
+@pytest.mark.parametrize("then", ["close", "cancel"])
+@pytest.mark.parametrize(
+    ("how", "calls"),
+    [
+        ("background", ["work"]),
+        ("background and sleep", ["sleep"]),
+        ("background task and a sleep", ["sleep"]),
+        ("background and a question", ["question"]),
+        ("background and a wait", ["work"]),
+    ],
+)
+def test_the_path_of_a_stopped_turn_is_the_call_that_was_awaited(how, calls, then):
+    async def story(c):
+        session = await c.user.open("job", {"how": how})
+        await asyncio.sleep(2)
+        await getattr(session, then)()
+        await asyncio.sleep(1)
+        await crash_hosts(c)
+        return await session.timeline()
+
+    assert path(play(story)) == calls
+
+
+@pytest.mark.parametrize("then", ["status", "close"])
+def test_a_timeline_says_so_when_nothing_shows_which_call_was_awaited(then):
+    async def story(c):
+        session = await c.user.open("job", {"how": "background task and a wait"})
+        await asyncio.sleep(2)
+        await getattr(session, then)()
+        return await session.timeline()
+
+    assert not path(timeline := play(story))
+    assert [it.name for it in timeline.turn.futures if it.maybe_critical] == ["aside", "work"]
+    assert "not known which" in timeline.turn.why
+
+
+@pytest.mark.parametrize("after_s", [22, 300])
+@pytest.mark.parametrize("then", ["close", "cancel"])
+@pytest.mark.parametrize("how", ["approval", "long sleep"])
+def test_a_turn_that_is_stopped_at_rest_is_listed_with_its_whole_length(how, then, after_s):
+    async def story(c):
+        session = await c.user.open("job", {"how": how})
+        await asyncio.sleep(after_s)
+        await getattr(session, then)()
+        await asyncio.sleep(1)
+        lengths = [(await c.user.list())[0].turn_s, (await session.timeline()).turn.length_s]
+        await crash_hosts(c)
+        return [*lengths, (await session.status()).turn_s]
+
+    assert play(story) == [pytest.approx(after_s, abs=0.5)] * 3

@@ -47,7 +47,11 @@ def echo_timeline(timeline: Timeline, every: bool) -> None:
     if status.unread:
         echo(f"It has {counted(status.unread, 'unread message')}; --messages lists those it holds.")
     echo(f"\n{turn.why}")
-    futures = [each for each in turn.futures if every or (each.critical and each.kind != "agent")]
+    futures = [
+        each
+        for each in turn.futures
+        if every or each.maybe_critical or (each.critical and each.kind != "agent")
+    ]
     if not futures:
         return
     shares = zip(_PARTS.items(), astuple(turn.critical), strict=True)
@@ -94,7 +98,7 @@ def _row(future: FutureTiming, length_s: float) -> list[str]:
         notes.append(f"recomputed {duration(future.split.recomputing_s)}")
     times_s = future.end_s - future.start_s, future.split.waiting_s, future.split.service_s
     return [
-        future.id + "*" * future.critical,
+        future.id + "*" * future.critical + "?" * future.maybe_critical,
         future.title,
         future.instance,
         *map(duration, times_s),

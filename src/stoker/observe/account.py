@@ -13,7 +13,7 @@ from msgspec.structs import astuple, replace
 
 from stoker.limits import SILENCE_S
 from stoker.observe.causes import RESTS, STEP_KINDS, critical_path, is_resting
-from stoker.observe.wording import counted, duration
+from stoker.observe.wording import counted, duration, some_of
 from stoker.protocol.outcomes import OutcomeStatus, Timing
 from stoker.protocol.requests import CANCEL, END, TIMEOUT, Span, TimelineReply
 
@@ -48,7 +48,8 @@ class FutureTiming(Struct, gc=False):
     """One call. Times are seconds from the turn's start. An agent's own calls have its `id` as
     their `agent`, and hold its time. `interrupted_s`, `gated_s`, `unplaced_s` and `queued_s` are
     parts of `split.waiting_s`. The rest went to failed attempts, or its cause is not recorded.
-    `sent_again`: after the interruption, no instance had the call. `taken_over`: one did."""
+    `sent_again`: after the interruption, no instance had the call. `taken_over`: one did.
+    `maybe_critical`: its agent waited for this call or for another, and nothing says which."""
 
     id: str
     agent: str
@@ -71,6 +72,7 @@ class FutureTiming(Struct, gc=False):
     interrupted_s: float = 0.0
     sent_again: bool = False
     taken_over: bool = False
+    maybe_critical: bool = False
 
     @property
     def title(self) -> str:
@@ -104,12 +106,14 @@ def account_for(timeline: TimelineReply) -> Account:
         now = max(now, status.updated_at)
     was_stopped = status.state not in ("working", "waiting") and is_latest
     under_way = not finished or (was_stopped and now > heard_at + GAP_S_MIN)
-    cut_at = critical_path(spans, under_way, {*timeline.idle})
+    critical, possible = critical_path(spans, under_way)
+    cut_at = possible | critical
     shown = [_as_shown(span, cut_at, was_stopped) for span in spans if _matters(span, cut_at)]
     now = max([now, *(span.committed_at or now for span in shown)])
     futures = _futures(shown, began, now)
     for span, future in zip(shown, futures, strict=True):
-        future.critical = (span.agent, span.index) in cut_at
+        future.critical = (span.agent, span.index) in critical
+        future.maybe_critical = (span.agent, span.index) in possible and not future.critical
     path = [
         _until(future, cut_at[span.agent, span.index] - began)
         for span, future in zip(shown, futures, strict=True)
@@ -243,13 +247,19 @@ def _sum(path: list[FutureTiming]) -> Split:
 
 
 def _why(account: Account, path: list[FutureTiming]) -> str:
+    total, length_s, length = account.critical, account.length_s, duration(account.length_s)
+    words = [f"This turn took {length}." if account.finished else f"This turn is {length} old."]
+    if possible := [each for each in account.futures if each.maybe_critical]:
+        names = some_of(sorted({each.name or each.kind for each in possible}))
+        return (
+            f"{words[0]} It had {counted(len(possible), 'call')} open at once ({names}), and it "
+            "is not known which of them it waited for."
+        )
     if not path:
         return "No call of this turn is on record: it made none, or its timeline has been let go."
-    total, length_s, length = account.critical, account.length_s, duration(account.length_s)
     notable_s = max(SLOW_SHARE * length_s, GAP_S_MIN)
     tail_s = max(each.end_s for each in account.futures) - max(each.end_s for each in path)
     gap_s = length_s - tail_s - sum(astuple(total))
-    words = [f"This turn took {length}." if account.finished else f"This turn is {length} old."]
     lost_s = total.waiting_s + total.recomputing_s + total.commit_s
     if lost_s > SLOW_SHARE * length_s:
         share = min(lost_s / length_s, 1.0)

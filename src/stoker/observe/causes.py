@@ -5,8 +5,9 @@ So the path is read backwards from an agent's end. See journal/true-causes.md.
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from math import inf
+from typing import NamedTuple
 
 from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
 
@@ -14,15 +15,20 @@ ROOT = "0"
 MARKS = (CANCEL, END, RESTART)
 STEP_KINDS = ("model", "tool", "method")
 RESTS = {"question": 1, "sleep": 2, "receive": 3}
-"""An agent that also has work under way is taken to wait for that, and else for the lowest."""
+"""Of an agent that waits for several calls, the path has its work, and else the lowest."""
 
 
-def critical_path(
-    spans: list[Span], under_way: bool, idle: Container[tuple[str, int]]
-) -> dict[tuple[str, int], float]:
-    """The calls on it, by agent and index, each with the time at which the wait for it was cut
-    short, or infinity. `under_way`: the turn was still waiting for its open calls at its end.
-    `idle`: the open calls that their agents are known not to wait for."""
+class Path(NamedTuple):
+    """Calls are named by agent and index. Each has the time at which the wait for it was cut
+    short, or infinity."""
+
+    critical: dict[tuple[str, int], float]
+    possible: dict[tuple[str, int], float]
+    """Their agent was waiting for some of these, and nothing says which."""
+
+
+def critical_path(spans: list[Span], under_way: bool) -> Path:
+    """`under_way`: the turn was still waiting for its open calls at its end."""
     by_agent: defaultdict[str, dict[int, Span]] = defaultdict(dict)
     heard_at: dict[str, float] = {}
     for span in spans:
@@ -30,11 +36,11 @@ def critical_path(
         agent, at = span.agent, 0.0 if span.kind in RESTS else span.committed_at or 0.0
         while agent and at > heard_at.get(agent, 0.0):
             heard_at[agent], agent = at, agent.rpartition(".")[0]
-    path, agents = {}, [ROOT]
+    path, agents = Path({}, {}), [ROOT]
     while agents:
         agent = agents.pop()
-        for span, until in _Walk(by_agent[agent], heard_at, idle).back(under_way):
-            path[agent, span.index] = until
+        for span, until in _Walk(by_agent[agent], heard_at, path.possible).back(under_way):
+            path.critical[agent, span.index] = until
             if span.kind == "agent":
                 agents.append(f"{agent}.{span.index}")
     return path
@@ -44,12 +50,16 @@ class _Walk:
     """Through one agent's calls."""
 
     def __init__(
-        self, calls: dict[int, Span], heard_at: dict[str, float], idle: Container[tuple[str, int]]
+        self,
+        calls: dict[int, Span],
+        heard_at: dict[str, float],
+        possible: dict[tuple[str, int], float],
     ) -> None:
-        """`heard_at` has the time of the latest outcome in each agent or its children."""
+        """`heard_at` has the time of the latest outcome in each agent or its children. The walk
+        adds to `possible`."""
         self._calls = calls
         self._heard_at = heard_at
-        self._idle = idle
+        self._possible = possible
         self._cancelled = {
             span.cancelled_by: span
             for span in sorted(calls.values(), key=lambda it: (it.cancelled_first, -it.index))
@@ -61,7 +71,7 @@ class _Walk:
         while link is not None and link.index not in seen:
             seen.add(link.index)
             if link.kind == CANCEL:
-                until, link = link.ready_at, self._interrupted_by(link)
+                until, link = self._interrupted_by(link)
                 continue
             if _is_timeout(link) and (at := link.finished_at) and (slow := self._work_at(at)):
                 until, link = at, slow  # The agent stopped waiting, and let it run on.
@@ -72,11 +82,22 @@ class _Walk:
                 yield link, until
             until, link = inf, self._waited_for(link.cause)
 
-    def _interrupted_by(self, cancel: Span) -> Span | None:
-        first = self._cancelled.get(cancel.index)
-        return first if first and first.cancelled_first else self._awaited_at(cancel.ready_at)
+    def _interrupted_by(self, cancel: Span) -> tuple[float, Span | None]:
+        """Until when the agent waited for which call. If that is unknown, the call before."""
+        at, first = cancel.ready_at, self._cancelled.get(cancel.index)
+        open_ = self._open_at(at)
+        if awaited := _marked(open_):
+            return at, min(awaited, key=_precedence)
+        if first and first.cancelled_first and not any(it.kind == "sleep" for it in open_):
+            return at, first
+        if only := self._awaited_at(at):
+            return at, only
+        newest = max(open_, key=lambda span: span.ready_at, default=None)
+        return inf, newest and self._waited_for(newest.cause)
 
     def _work_at(self, at: float) -> Span | None:
+        if all(span.kind in RESTS for span in self._open_at(at)):
+            return None
         span = self._awaited_at(at)
         return span if span and span.kind not in RESTS else None
 
@@ -97,17 +118,22 @@ class _Walk:
             span = self._calls.get(span.cancelled_by)
         return self._cancelled.get(span.index, span) if span and _is_timeout(span) else span
 
+    def _open_at(self, at: float) -> list[Span]:
+        """A timeout counts only if nothing else is open."""
+        calls = (span for span in self._calls.values() if span.kind not in MARKS)
+        open_ = [span for span in calls if span.ready_at < at <= (span.finished_at or inf)]
+        return [span for span in open_ if not _is_timeout(span)] or open_
+
     def _awaited_at(self, at: float) -> Span | None:
-        """Of several calls that an agent may have needed, this takes the oldest."""
-        open_ = (
-            span
-            for span in self._calls.values()
-            if span.ready_at < at <= (span.finished_at or inf) and span.kind not in MARKS
-        )
-        idle = self._idle if at == inf else ()
-        return min(
-            open_, key=lambda it: _likelihood(it, (it.agent, it.index) in idle), default=None
-        )
+        """None if it had several calls open and was not asked. Work that nothing waits for still
+        keeps a turn going, which a receive does not."""
+        open_ = self._open_at(at)
+        work = [span for span in open_ if span.kind != "receive"]
+        if not (awaited := _marked(open_)) and len(work) > 1:
+            self._possible |= {(span.agent, span.index): at for span in work}
+            return None
+        chosen = [span for span in awaited if span.kind != "receive"] or work or open_
+        return min(chosen, key=_precedence, default=None)
 
     def _last(self, under_way: bool) -> Span | None:
         """The last call whose outcome led to anything, or one that followed from it."""
@@ -126,6 +152,7 @@ class _Walk:
             span
             for span in calls
             if span.kind not in RESTS and span.cancelled_by is None
+            if (span.agent, span.index) not in self._possible
             if not led_on or self._waited_for(span.cause) is led_on or span.status is None
         )
         last = self._latest(later)
@@ -148,7 +175,11 @@ def _is_timeout(span: Span) -> bool:
     return span.kind == "sleep" and span.name == TIMEOUT
 
 
-def _likelihood(span: Span, is_idle: bool) -> tuple[bool, bool, int, float]:
-    """Work that nothing waits for still keeps a turn going, which a receive does not."""
-    is_unlikely = is_idle or span.kind == "receive"
-    return _is_timeout(span), is_unlikely, RESTS.get(span.kind, 0), span.ready_at
+def _marked(open_: list[Span]) -> list[Span]:
+    """The calls that their agent said it was waiting for, unless it has made another since."""
+    is_current = all(span.awaited is not None for span in open_)
+    return [span for span in open_ if span.awaited] if is_current else []
+
+
+def _precedence(span: Span) -> tuple[int, float]:
+    return RESTS.get(span.kind, 0), span.ready_at

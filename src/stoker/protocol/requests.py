@@ -356,6 +356,8 @@ class Span(Struct, array_like=True, gc=False):
     sent_to: str = ""
     due_at: float = 0.0
     """When a sleep should end."""
+    awaited: bool | None = None
+    """Whether its agent was waiting for it, when that was last asked."""
 
 
 class TimelineReply(Struct, tag="Timeline", tag_field="type"):
@@ -368,8 +370,6 @@ class TimelineReply(Struct, tag="Timeline", tag_field="type"):
     first_turn: int = 1
     args: str = ""
     restarts: int = 0
-    idle: list[tuple[str, int]] = []
-    """The open calls that their agents are not waiting for, by agent and index."""
 
 
 class SessionList(Struct, tag=True, tag_field="type"):

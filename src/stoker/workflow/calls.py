@@ -216,8 +216,8 @@ class AgentRun(Protocol):
     def has_returned(self) -> bool:
         """Whether the agent's function has its whole result, though other calls may run on."""
 
-    def idle_calls(self) -> list[int]:
-        """The indexes of the open calls that it is not waiting for."""
+    def awaited_calls(self) -> list[int]:
+        """The indexes of the open calls that it waits for. Empty if there is no telling."""
 
     def check_old_rules(self) -> None:
         """It has had its whole journal. Raises `Unconfirmed` if a child would now outlive the

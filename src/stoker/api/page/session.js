@@ -183,12 +183,12 @@ function notes(future) {
 
 function longest(futures) {
   const length = (future) => future.end_s - future.start_s;
-  const steps = futures.filter((future) => future.critical && future.kind !== "agent");
+  const steps = futures.filter((it) => it.maybe_critical || (it.critical && it.kind !== "agent"));
   const rows = steps
     .sort((a, b) => length(b) - length(a))
     .slice(0, LONGEST)
     .map((future) => [
-      h("span.id", future.id),
+      h("span.id", future.id + (future.maybe_critical ? "?" : "")),
       [h("span.dim", `${future.kind} `), ownName(future)],
       future.instance,
       duration(length(future)),

@@ -14,6 +14,7 @@ from stoker.host.core.proposals import Proposals
 from stoker.host.core.replies import surplus_through
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import AgentTree, FutureState, HostState, SessionState, ShardState
+from stoker.host.core.timelines import cut_turn_s
 from stoker.host.core.turns import Turns
 from stoker.host.storage.history import History, cancel_id, request_digest
 from stoker.host.storage.records import (
@@ -463,7 +464,8 @@ class SessionHandler:
             if session.holding:
                 self._proposals.propose(session, Left(ROOT, session.held()))
                 session.holding.clear()
-            self._proposals.propose(session, Finished(state, value, self._proposals.wall(session)))
+            at = self._proposals.wall(session)
+            self._proposals.propose(session, Finished(state, value, at, cut_turn_s(session, at)))
             session.finishing = True
 
     def drop_events(self, session: SessionState, through: int) -> None:
@@ -541,6 +543,7 @@ class SessionHandler:
                 self._state.counters[f"sessions_{ending}"] += 1
                 tree = session.tree
                 self._turns.end(session, finished=tree is not None and tree.live[ROOT].ending)
+                session.turn_s = record.turn_s or session.turn_s
                 self._unload(session, for_good=True)
                 session.parked = None
                 session.shard.live -= 1

@@ -12,6 +12,7 @@ from stoker.host.storage.history import weight
 from stoker.host.storage.log import is_large
 from stoker.host.storage.packing import pack, unpack
 from stoker.host.storage.records import Traced
+from stoker.observe.causes import is_resting
 from stoker.protocol.requests import Span
 
 STORE_AFTER_S = 1.0
@@ -92,6 +93,14 @@ def _take(agents: Iterable[AgentState]) -> list[Span]:
         taken += agent.spans
         agent.spans = [span for span in agent.spans if span.status is None]
     return taken
+
+
+def cut_turn_s(session: SessionState, at: float) -> float:
+    """Return `Finished.turn_s`. The time that a session spends parked is no part of a turn."""
+    began_at = session.history.turn_times[-1]
+    if session.parked or session.turn or session.is_gateway:
+        return 0.0
+    return max(at - began_at, 0.0) if is_resting(spans_between(session, began_at, at)) else 0.0
 
 
 def spans_between(session: SessionState, since: float, until: float) -> list[Span]:

@@ -123,12 +123,12 @@ class AgentExecutor(Slices):
 
         await _check(attempt, place_for(value))
 
-    async def idle_calls(self, task: AgentTask) -> Sequence[int]:
+    async def awaited_calls(self, task: AgentTask) -> Sequence[int]:
         if (run := self._runs.get(task)) is None or run.halted or run.worker is None:
             return ()
         check = RemoteCheck(self.pool, run.tenant, run.agent)
-        answer = await check.run(run.worker, partial(wire.ListIdle, run=run.number))
-        return answer.idle if isinstance(answer, wire.Checked) else ()
+        answer = await check.run(run.worker, partial(wire.ListAwaited, run=run.number))
+        return answer.awaited if isinstance(answer, wire.Checked) else ()
 
 
 async def _check(

@@ -115,8 +115,8 @@ class Executor(Protocol):
     async def check_message(self, task: AgentTask, index: int, value: bytes) -> None:
         """Raises `BadRequest` if the receive call `index` could not take this value."""
 
-    async def idle_calls(self, task: AgentTask) -> Sequence[int]:
-        """As in `AgentRun`. It lists none if the run is in no worker."""
+    async def awaited_calls(self, task: AgentTask) -> Sequence[int]:
+        """The open calls that it waits for. None are listed if that is not known."""
 
     async def run(self) -> None:
         """Run until cancelled, and then stop every run and worker."""

@@ -50,8 +50,8 @@ class LocalExecutor(Slices):
         if (run := self._runs.get(task)) is not None and run.run is not None and not run.halted:
             run.program.check_message(run.run, index, value)
 
-    async def idle_calls(self, task: AgentTask) -> list[int]:
-        return run.idle_calls() if (run := self._runs.get(task)) is not None else []
+    async def awaited_calls(self, task: AgentTask) -> list[int]:
+        return run.awaited_calls() if (run := self._runs.get(task)) is not None else []
 
     async def run(self) -> None:
         try:

@@ -77,8 +77,8 @@ class Playback:
         self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news))
         return self.fed < self._stretch
 
-    def idle_calls(self) -> list[int]:
-        return [] if self.run is None or self.halted else self.run.idle_calls()
+    def awaited_calls(self) -> list[int]:
+        return [] if self.run is None or self.halted else self.run.awaited_calls()
 
     def close(self) -> None:
         self.halted = True

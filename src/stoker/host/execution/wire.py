@@ -81,11 +81,11 @@ class CheckMessage(_Wire, tag=5):
     value: bytes
 
 
-class ListIdle(_Wire, tag=6):
+class ListAwaited(_Wire, tag=6):
     run: int
 
 
-Order = BeginRun | Feed | StopJob | CheckArgs | CheckMessage | ListIdle
+Order = BeginRun | Feed | StopJob | CheckArgs | CheckMessage | ListAwaited
 
 
 class ChatChange(Struct, array_like=True, gc=False):
@@ -156,8 +156,8 @@ class NeedsMessages(_Wire, tag=5):
 class Checked(_Wire, tag=6):
     error_code: str = ""
     error: str = ""
-    idle: Sequence[int] = ()
-    """The answer to `ListIdle`."""
+    awaited: Sequence[int] = ()
+    """The answer to `ListAwaited`."""
 
 
 class NotHere(_Wire, tag=7):

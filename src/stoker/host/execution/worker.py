@@ -175,9 +175,11 @@ class AgentWorker:
                 else:
                     check = partial(self._check_message, job, order)
                     self._add_check(job.playback.queue, order, check)
-            case wire.ListIdle():
+            case wire.ListAwaited():
                 job = self._jobs.get(order.run)
-                self.send(wire.Checked(order.job, idle=job.playback.idle_calls() if job else ()))
+                self.send(
+                    wire.Checked(order.job, awaited=job.playback.awaited_calls() if job else ())
+                )
 
     def _feed(self, job: _HostedRun, feed: wire.Feed) -> None:
         playback = job.playback

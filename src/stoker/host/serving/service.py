@@ -65,7 +65,9 @@ STATUS_WAIT_S = 1.0
 """How long any other request does. After that the session is shown as working."""
 STUCK_REPLAY_S = 0.4
 DELETE_WAIT_S = 20.0
-IDLE_CALLS_WAIT_S, ASKED_AGENTS_MAX = 0.5, 100
+ASK_WAIT_S, ASKED_AGENTS_MAX = 0.5, 100
+ASK_AT_STOP_WAIT_S = 0.02
+"""A stop matters more than its timeline."""
 PAGE_EVENTS_MAX = 1000
 PAGE_BYTES = 4 * MIB
 _NO_EVENTS = 1 << 62
@@ -131,9 +133,11 @@ class SessionService:
                 self._rt.handle(events.Wake(session))
                 await self._await_replay(shard, session)  # If it parks, it is ended as it is.
                 await self._await_advancing_replay(shard, session)
+                await self._mark_awaited(shard, session, ASK_AT_STOP_WAIT_S)
                 self._change(events.CancelRequested(session, request.request_id))
             case rq.Close():
                 await self._await_advancing_replay(shard, session)
+                await self._mark_awaited(shard, session, ASK_AT_STOP_WAIT_S)
                 self._change(events.CloseRequested(session))
             case rq.Resume():
                 await self._resume(shard, session, request.request_id)
@@ -154,9 +158,8 @@ class SessionService:
             page = _page_of(event_of(session.history, seq) for seq in numbers)
             return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadTimeline):
-            timeline = timeline_of(self._rt, session, request.turn)
-            timeline.idle = await self._idle_calls(session)
-            return timeline
+            await self._mark_awaited(shard, session, ASK_WAIT_S)
+            return timeline_of(self._rt, session, request.turn)
         return self._status(session)
 
     def _change(self, event: events.Event) -> None:
@@ -483,16 +486,16 @@ class SessionService:
 
     # Reading
 
-    async def _idle_calls(self, session: SessionState) -> list[tuple[str, int]]:
+    async def _mark_awaited(self, shard: Shard, session: SessionState, wait_s: float) -> None:
         """Agents are asked only now, so that no step pays for it. A busy one is not waited for."""
-        idle = list[tuple[str, int]]()
         live = session.tree.live.values() if session.tree else ()
         with suppress(TimeoutError):
-            async with asyncio.timeout(IDLE_CALLS_WAIT_S):
+            async with asyncio.timeout(wait_s):
                 for agent in [each for each in live if len(each.futures) > 1][:ASKED_AGENTS_MAX]:
-                    indexes = await self._rt.executor.idle_calls(agent)
-                    idle += ((agent.start.agent, index) for index in indexes)
-        return idle
+                    awaited = set(await self._rt.executor.awaited_calls(agent))
+                    for index, future in agent.futures.items():
+                        future.span.awaited = index in awaited if awaited else None
+        _require_resident(shard, session)
 
     async def _chats_of(self, session: SessionState) -> list[tuple[str, ChatState]]:
         """Looking wakes no session."""

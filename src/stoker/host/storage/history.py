@@ -348,7 +348,7 @@ class History(Struct):
                 self.questions = {}
                 self.finished, self.halted, self.suspects = record, "", {}
                 self.size += weight(record)
-                self.updated_at = record.at
+                self.updated_at, self.turn_s = record.at, record.turn_s or self.turn_s
             case Halted(reason, unrun, at, code):
                 if not reason:
                     self._postpone(at)

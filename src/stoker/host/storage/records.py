@@ -120,6 +120,8 @@ class Finished(_Record, tag=6):
     state: Ending
     value: bytes
     at: float
+    turn_s: float = 0.0
+    """Unless 0: the length of its last turn, which this cut short in a question or a sleep."""
 
 
 class Rebound(_Record, tag=7):

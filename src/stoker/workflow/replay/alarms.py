@@ -15,6 +15,10 @@ from stoker.workflow.replay.pending import PendingCalls
 _ENDS_A_SLEEP = vars(asyncio.futures)["_set_result_unless_cancelled"]
 
 
+def ends_a_sleep(timer: Callback) -> bool:
+    return timer.function is _ENDS_A_SLEEP
+
+
 class Alarms:
     __slots__ = ("_live_from", "out")
 
@@ -32,7 +36,7 @@ class Alarms:
         if last is not None and last.index >= self._live_from and last.at <= due:
             return None
         mark = fingerprint(CallKind.SLEEP, "sleep", repr(float(due)).encode())
-        args = b"{}" if timer.function is _ENDS_A_SLEEP else OF_A_TIMEOUT
+        args = b"{}" if ends_a_sleep(timer) else OF_A_TIMEOUT
         alarm = Call(pending.take_index(), CallKind.SLEEP, "sleep", args, mark, due, timer.cause)
         self.out[alarm.index] = alarm
         return alarm
