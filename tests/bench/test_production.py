@@ -38,7 +38,7 @@ def test_a_viewer_of_one_agent_gets_three_of_a_turns_four_replies(tmp_path):
     assert shown["one"] / shown["all"] == pytest.approx(3 / 4, abs=0.06)
 
 
-@pytest.mark.parametrize("style", ["restarting"])
+@pytest.mark.parametrize("style", ["restarting", "openai-agents", "langgraph", "pydantic-ai"])
 def test_the_style_changes_no_answer(tmp_path, style):
     simulate(tmp_path, *KEYS)
     plain = answers(tmp_path / "out")
@@ -47,6 +47,21 @@ def test_the_style_changes_no_answer(tmp_path, style):
     styled = answers(tmp_path / "out")
     assert len(shared := plain.keys() & styled.keys()) > 4
     assert all(plain[turn] == styled[turn] for turn in shared)
+
+
+def test_agents_that_are_passed_the_planners_chat_need_no_brief_of_their_own(tmp_path):
+    simulate(tmp_path, *KEYS, "kinds.0.style=children")
+    report = assert_clean(tmp_path / "out")
+    assert report["cache_hit_rate"] > 0.5
+    job = make_job(write_tiny(tmp_path), ["kinds.0.style=children"])
+    planner, agent, _ = next(WorkPlan(job.scenario).session(0)[1]).agents
+    assert agent.steps[0].prompt_tokens == planner.steps[0].prompt_tokens + 50 + 500
+
+
+def test_stored_sessions_are_made_old_and_take_no_turns(tmp_path):
+    report = simulate(tmp_path, *KEYS, "load.stored=5")
+    assert (report["stored_sessions"], report["live_sessions"]) == (5, 4)
+    assert max(session for session, _ in answers(tmp_path / "out")) < 100
 
 
 def test_a_history_comes_before_the_same_work(tmp_path):
@@ -100,10 +115,11 @@ def test_text_that_is_never_shown_makes_a_run_invalid(tmp_path, monkeypatch):
     assert not report["valid"]
 
 
-def test_on_real_processes(tmp_path, etcd):
+@pytest.mark.parametrize("how", ["tools.tests.runs_in=process", "style=gateway"])
+def test_on_real_processes(tmp_path, etcd, how):
     """A busy machine may make the text late, but never wrong."""
     sets = [*KEYS, "run.measure_s=1", "load.think_s=0", "models.prefill_tokens_per_s=20000"]
-    options = [f"--set={each}" for each in sets]
+    options = [f"--set={each}" for each in (*sets, f"kinds.0.{how}")]
     subprocess.run([*STOKER, "bench", write_tiny(tmp_path), *options, "--out", tmp_path / "out"])
     report = json.loads((tmp_path / "out" / "report.json").read_text())
     assert report["turns"]["finished"] == report["turns"]["asked"] > 0

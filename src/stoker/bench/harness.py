@@ -3,6 +3,7 @@
 import shutil
 import tempfile
 import time
+from importlib.util import find_spec
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,7 @@ from stoker.bench.analysis.summary import passed
 from stoker.bench.kit import collecting_seldom
 from stoker.bench.planning.layout import ProcessLayout, lay_out, usable_cores
 from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.planning.scenario import FRAMEWORK_PACKAGES
 from stoker.bench.runs import POOLED, Course, RunRequest
 from stoker.bench.staging.conductor import Say
 from stoker.cluster.nodes.runtime import raise_file_limit
@@ -67,6 +69,12 @@ def _check(job: RunRequest) -> None:
         raise ConfigError("`fill-disk` needs real disks: run without --sim")
     if job.policy == POOLED and not job.sim:
         raise ConfigError("`pooled` is a yardstick that no real fleet can match: add --sim")
+    for kind in job.scenario.kinds if not (job.peer or job.rig) else ():
+        package = FRAMEWORK_PACKAGES.get(kind.style)
+        if package and kind.share and not find_spec(package):
+            raise ConfigError(
+                f"the style `{kind.style}` needs `{package}`: install Stoker's `dev` extra"
+            )
     if not job.peer:
         load_policy(job.runtime_policy)
         return

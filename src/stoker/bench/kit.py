@@ -39,6 +39,10 @@ class Setup(Struct):
     """The most that any kind offers."""
     labelled: bool = False
     """Whether agents label their output, for viewers."""
+    places: list[str] = []
+    """The values of `runs_in` that are in use."""
+    frameworks: list[tuple[str, int]] = []
+    """Each style that is a framework, with the number of tools that a kind offers in it."""
 
 
 @contextmanager

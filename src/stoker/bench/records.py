@@ -5,6 +5,7 @@ with its wall time, which is written last: a row without one was never finished.
 """
 
 import mmap
+import os
 import struct
 import tempfile
 from enum import IntEnum
@@ -16,6 +17,7 @@ from xxhash import xxh3_64_intdigest
 FORMAT = 1
 
 SESSION_SHIFT, TURN_SHIFT, AGENT_SHIFT = 41, 27, 15
+SESSIONS_MAX = 1 << 63 - SESSION_SHIFT
 TURNS_MAX, AGENTS_MAX = 1 << SESSION_SHIFT - TURN_SHIFT, 1 << TURN_SHIFT - AGENT_SHIFT
 WHOLE = (1 << AGENT_SHIFT) - 1
 """In place of a step's position: an agent's result, or for the planner the user's request."""
@@ -164,6 +166,19 @@ class RowWriter:
         with tempfile.NamedTemporaryFile(suffix=self._suffix, dir=self._folder, delete=False) as f:
             f.truncate(self._chunk_bytes)
             self._chunk, self._offset = mmap.mmap(f.fileno(), self._chunk_bytes), 0
+
+
+class RowAppender(RowWriter):
+    """For a framework's agents, which may open no file. It has one, and a row costs a write."""
+
+    def __init__(self, folder: str | Path, layout: RowLayout) -> None:
+        Path(folder).mkdir(parents=True, exist_ok=True)
+        made, path = tempfile.mkstemp(layout.suffix, dir=folder)
+        os.close(made)
+        self._file, self._row = os.open(path, os.O_WRONLY | os.O_APPEND), layout.row
+
+    def add(self, *row: float) -> None:
+        os.write(self._file, self._row.pack(*row))
 
 
 class Recorder:

@@ -115,6 +115,7 @@ class Course(Struct, kw_only=True):
     ended_at: float = 0.0
     live_sessions: int = 0
     admitted_sessions: int = 0
+    stored_sessions: int = 0
     generator_lag_s: float = 0.0
     """The 99th percentile of how late the slowest load generator woke, in real seconds."""
     clocks: dict[str, list[ClockOffset]] = {}

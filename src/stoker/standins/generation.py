@@ -174,7 +174,7 @@ class TextGeneration(EngineRequest):
         if not self.tool:
             return {"role": "assistant", "content": self.reply}
         split = self.content_tokens * self._spec.bytes_per_token
-        function = {"name": self.tool, "arguments": f'{{"text": "{_escaped(self.reply[split:])}"}}'}
+        function = {"name": self.tool, "arguments": arguments_of(self.reply[split:])}
         call = {"id": self.call_id, "type": "function", "function": function}
         return {"role": "assistant", "content": self.reply[:split] or None, "tool_calls": [call]}
 
@@ -211,6 +211,11 @@ class TextGeneration(EngineRequest):
         prompt.add(self.reply.encode())
         prompt.absorb_blocks()
         return prompt.states
+
+
+def arguments_of(text: str) -> str:
+    """Those of the tool call whose argument is this."""
+    return f'{{"text": "{_escaped(text)}"}}'
 
 
 def _escaped(text: str) -> str:

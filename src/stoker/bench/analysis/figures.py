@@ -73,11 +73,12 @@ def figures(course: Course, findings: RunFindings) -> Figures:
         **_resources(findings.utilisation, plan, whole["turns_per_hour"]),
         "live_sessions": course.live_sessions,
         "admitted_sessions": course.admitted_sessions,
+        "stored_sessions": course.stored_sessions,
         "pending_futures": int(findings.pending.max()),
         "steps_per_cpu_s": rounded(len(resolved) / cpu_s) if cpu_s else None,
         "overhead_ms": _overhead(issued, course),
-        "token_lag_ms": spread(findings.token_lags_ms, "p50", "p90", "p99", "max"),
-        "live_text": _live_text(resolved, course),
+        "token_lag_ms": spread(findings.token_lags["lag_ms"], "p50", "p90", "p99", "max"),
+        "live_text": _live_text(resolved, run.measure_s / course.job.speed),
         "violations": {name: len(steps) for name, steps in findings.violations.items()},
         "repeated_runs": findings.repeated_runs,
         "cost": cost,
@@ -108,10 +109,9 @@ def _served(turns: Array, issued: Array, resolved: Array, window: tuple[float, f
     }
 
 
-def _live_text(resolved: Array, course: Course) -> Figures:
+def _live_text(resolved: Array, real_s: float) -> Figures:
     """`not_live` counts the replies that no viewer got whole as they were being made."""
     watched = resolved[resolved["watched_tokens"] > 0]
-    real_s = course.job.scenario.run.measure_s / course.job.speed
     return {
         "replies": len(watched),
         "not_live": int((~watched["shown_live"]).sum()),
@@ -219,13 +219,18 @@ def _slice(course: Course, findings: RunFindings, begins_s: float, ends_s: float
     issued = within(findings.steps, "issued_s", begins_s, ends_s)
     resolved = within(findings.steps, "resolved_s", begins_s, ends_s)
     cost = _cost(course, begins_s, ends_s)
+    lags = within(findings.token_lags, "made_s", begins_s, ends_s)
     return {
         "at_s": rounded(begins_s),
         "slowdown_p99": _slowdown(within(findings.turns, "asked_s", begins_s, ends_s))["p99"],
         "short_steps_p99_warm": _short(issued)["p99_warm"],
         "overhead_ms_p99": _overhead(issued, course)["p99"],
+        "token_lag_ms_p99": spread(lags["lag_ms"], "p99")["p99"],
+        "tokens_per_s": _live_text(resolved, (ends_s - begins_s) / course.job.speed)[
+            "tokens_per_s"
+        ],
         **_throughput(findings.turns, resolved, begins_s, ends_s),
-        **{key: cost.get(key) for key in ("cores", "memory_mb", "anon_mb")},
+        **{key: cost.get(key) for key in ("cores", "harness_cores", "memory_mb", "anon_mb")},
     }
 
 

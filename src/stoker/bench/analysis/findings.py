@@ -14,7 +14,7 @@ import numpy as np
 from stoker.bench.analysis.checkers import CHECKERS, repeated_runs
 from stoker.bench.analysis.evidence import Array, SessionRecords, read_evidence
 from stoker.bench.analysis.expectations import expect
-from stoker.bench.analysis.timings import Clock, fault_window, step_times, token_lags_ms, turn_times
+from stoker.bench.analysis.timings import Clock, fault_window, step_times, token_lags, turn_times
 from stoker.bench.analysis.utilisation import Utilisation, utilisation
 from stoker.bench.planning.layout import usable_cores
 from stoker.bench.planning.plan import WorkPlan
@@ -40,7 +40,7 @@ class RunFindings:
     repeated_runs: int
     standin_lags_s: Array
     """How late each reply was, but for those that fell due during a `pause` fault."""
-    token_lags_ms: Array
+    token_lags: Array
     opened_at: Array
     made_old_at: Array
     """When each starting session was opened before the run, and when each had its history."""
@@ -86,7 +86,7 @@ def merge(found: Sequence[RunFindings]) -> RunFindings:
         },
         sum(part.repeated_runs for part in found),
         np.concatenate([part.standin_lags_s for part in found]),
-        np.concatenate([part.token_lags_ms for part in found]),
+        np.concatenate([part.token_lags for part in found]),
         np.concatenate([part.opened_at for part in found]),
         np.concatenate([part.made_old_at for part in found]),
     )
@@ -125,7 +125,7 @@ def examine(course: Course, evidence: SessionRecords) -> RunFindings:
         {name: checker(evidence, expected) for name, checker in CHECKERS.items() if checked},
         repeated_runs(evidence),
         models["lag_s"],
-        token_lags_ms(evidence, expected, clock),
+        token_lags(evidence, expected, clock),
         opened_at[opened_at < course.epoch_at],
         answered_at[answered_at < course.epoch_at],
     )

@@ -29,6 +29,9 @@ viewer had text. The second is not a number for a turn with no viewer."""
 STALLS = np.dtype([(name, "f8") for name in ("begins_s", "ends_s", "length_s", "started_s")])
 """Times when a turn had no step in service. `started_s` is the turn's."""
 
+TOKEN_LAGS = np.dtype([("made_s", "f4"), ("lag_ms", "f4")])
+"""The lag is in real time."""
+
 STEP_TIMES = np.dtype(
     [
         *((name, "i2") for name in ("name", "kind")),
@@ -130,9 +133,9 @@ def step_times(
     return rows
 
 
-def token_lags_ms(evidence: SessionRecords, expected: Expectations, clock: Clock) -> Array:
-    """Of the marked characters that were made for a viewer in the window, in real time. One that
-    never arrived counts until the run's end."""
+def token_lags(evidence: SessionRecords, expected: Expectations, clock: Clock) -> Array:
+    """Of the marked characters that were made for a viewer in the window. One that never arrived
+    counts until the run's end."""
     made, course = evidence.made, clock.course
     made = made[np.isin(made["step"], expected.steps[expected.watched_tokens > 0])]
     made, viewed = (
@@ -142,7 +145,9 @@ def token_lags_ms(evidence: SessionRecords, expected: Expectations, clock: Clock
     viewed_at = np.full(len(made), course.ended_at)
     _, own, theirs = np.intersect1d(made["mark"], viewed["mark"], True, return_indices=True)
     viewed_at[own] = viewed["at"][theirs]
-    return np.asarray(np.maximum(0, viewed_at - made["at"]) * 1000, "f4")
+    rows = np.empty(len(made), TOKEN_LAGS)
+    rows["made_s"], rows["lag_ms"] = clock.at_s(made["at"]), (viewed_at - made["at"]).clip(0) * 1000
+    return rows
 
 
 def _first_of_each_mark(rows: Array) -> Array:

@@ -220,6 +220,7 @@ class _PeerAgent(Actor):
         with self._driver.developer_router(self.session) as router:
             name = f"{task.turn}-{task.index}"
             agent = _PeerAgent(self._driver, self.session, self.sandbox, router, name)
+            agent._chat = list(self._chat) if self.session.style == "children" else []
             agent.expect(first, task.agent, ends=True)
             result = await agent.develop(task, sibling)
         self.note(first | WHOLE, digest(result))

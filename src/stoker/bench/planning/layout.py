@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from stoker.bench.kit import MODEL_POOL, Setup, instance_index, model_name, sandbox_name
 from stoker.bench.planning.plan import WorkPlan
-from stoker.bench.planning.scenario import LEDGER_MEMBERS, MODEL, Fault
+from stoker.bench.planning.scenario import FRAMEWORK_PACKAGES, LEDGER_MEMBERS, MODEL, Fault
 from stoker.bench.planning.work import TurnWork
 from stoker.bench.runs import POOLED, RunRequest
 from stoker.bench.users.load import Crowd
@@ -169,6 +169,7 @@ def shared_tier(job: RunRequest) -> Tier | None:
 
 def setup_for(plan: WorkPlan, speed: float, records: str) -> Setup:
     scenario = plan.scenario
+    kinds = [kind for kind in scenario.kinds if kind.share]
     slow = {sandbox_name(n): f for n, f in enumerate(plan.sandbox_factors()) if f != 1}
     bytes_per_token, boxes = scenario.models.bytes_per_token, scenario.sandboxes
     return Setup(
@@ -183,6 +184,8 @@ def setup_for(plan: WorkPlan, speed: float, records: str) -> Setup:
         scenario.models.source_text,
         max((kind.offered_tools for kind in scenario.kinds), default=0),
         bool(scenario.load.watched),
+        sorted({it.runs_in for kind in kinds for it in kind.tools.values() if it.runs_in}),
+        sorted({(it.style, it.offered_tools) for it in kinds if it.style in FRAMEWORK_PACKAGES}),
     )
 
 
@@ -286,6 +289,8 @@ def lay_out(job: RunRequest, plan: WorkPlan, cores: int) -> ProcessLayout:
         [],
         cells,
     )
+    for index, crowd in enumerate(layout.crowds):
+        crowd.stored = list(plan.stored()[index :: len(layout.crowds)])
     layout.planned_faults = [
         _planned_fault(layout, *pair) for pair in zip(scenario.faults, drawn, strict=True)
     ]

@@ -12,6 +12,7 @@ from stoker.bench.planning.distributions import chooser, counter, sampler
 from stoker.bench.planning.scenario import HISTORY_TOOL, MODEL, MOST, KindSpec, Scenario, Slow
 from stoker.bench.planning.traces import TRACE_KIND, TRACE_TOOL, Recorded, Trace
 from stoker.bench.planning.work import AgentWork, SessionWork, StepWork, TurnWork, price
+from stoker.bench.records import SESSIONS_MAX
 
 _HISTORY_RESULT_TOKENS, _HISTORY_REPLY_TOKENS = 1000, 8
 """The replies of a history are short, because they are waited for."""
@@ -42,6 +43,10 @@ class WorkPlan:
         found = {(name, tool.stateful) for k in kinds for name, tool in k.tools.items()}
         return sorted(found | {(HISTORY_TOOL, False) for kind in kinds if kind.history_tokens})
 
+    def stored(self) -> range:
+        """The numbers of the sessions that are at rest for the whole run."""
+        return range(SESSIONS_MAX - self.scenario.load.stored, SESSIONS_MAX)
+
     def arrives_s(self, seat: int) -> float:
         """When a seat's first session arrives, if it is not opened before the run."""
         return self.scenario.load.ramp_s * seat / self.scenario.load.sessions
@@ -57,7 +62,7 @@ class WorkPlan:
 
     def _session(self, number: int) -> tuple[SessionWork, Iterator[TurnWork]]:
         load, rng = self.scenario.load, self._rng(number)
-        starting = number < load.sessions and not load.ramp_s
+        starting = (number < load.sessions and not load.ramp_s) or number in self.stored()
         tenant = self._choose_tenant(rng)
         if self._trace:
             return self._traced(self._trace, number, tenant, starting, rng)
@@ -75,6 +80,7 @@ class WorkPlan:
             history = _history(sampled.history(self._rng(number, "history")))
         session.has_history, session.style = bool(history), kind.style
         session.turns = min(turns + session.has_history, MOST["turns"])
+        session.runs_in = {name: it.runs_in for name, it in kind.tools.items() if it.runs_in}
         if kind.offered_tools:
             session.offered_tools, session.tools = kind.offered_tools, self._tool_names
         return session, self._priced(session, self._drawn(session, sampled, factors, history))
@@ -112,7 +118,7 @@ class WorkPlan:
     def _priced(self, session: SessionWork, turns: Iterator[TurnWork]) -> Iterator[TurnWork]:
         shared, context = session.system_tokens + session.tenant_tokens, 0
         for turn in turns:
-            context = price(turn, shared, context, self._spec)
+            context = price(turn, shared, context, self._spec, session.style == "children")
             yield turn
 
     def _drawn(

@@ -31,7 +31,14 @@ Crowded = Annotated[int, Meta(ge=1, le=1_000_000)]
 Amount = Annotated[float, Meta(ge=0, le=1e15)]
 Positive = Annotated[float, Meta(gt=0, le=1e15)]
 Share = Annotated[float, Meta(ge=0, le=1)]
-Style = Literal["plain", "restarting"]
+Style = Literal[
+    "plain", "restarting", "children", "openai-agents", "langgraph", "pydantic-ai", "gateway"
+]
+FRAMEWORK_PACKAGES = {
+    "openai-agents": "agents",
+    "langgraph": "langchain",
+    "pydantic-ai": "pydantic_ai",
+}
 
 
 class _ScenarioTable(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
@@ -157,6 +164,7 @@ class LoadSettings(_ScenarioTable, kw_only=True):
     bursts: list[Burst] = []
     tenants: Crowded = 1
     tenant_zipf: Amount = 0.0
+    stored: Annotated[int, Meta(ge=0, le=2_000_000)] = 0
     secure: bool = False
     watched: Share = 0.0
     watch: Literal["all", "one"] = "all"
@@ -174,6 +182,7 @@ class ToolSpec(_ScenarioTable, kw_only=True):
     result_tokens: Distribution
     session_sigma: Annotated[float, Meta(ge=0, le=20)] = 0.0
     stateful: bool = False
+    runs_in: Literal["process", "workspace"] | None = None
 
     def __post_init__(self) -> None:
         self._check_distributions("seconds", "result_tokens")
@@ -372,6 +381,9 @@ def scale_scenario(scenario: Scenario, scale: float) -> Scenario:
         models=structs.replace(models, instances=scaled(models.instances, scale, 2)),
         sandboxes=structs.replace(sandboxes, instances=scaled(sandboxes.instances, scale, 2)),
         load=structs.replace(
-            load, sessions=scaled(load.sessions, scale), tenants=scaled(load.tenants, scale)
+            load,
+            sessions=scaled(load.sessions, scale),
+            tenants=scaled(load.tenants, scale),
+            stored=scaled(load.stored, scale, 0),
         ),
     )

@@ -67,6 +67,7 @@ class SessionWork(Struct, array_like=True, gc=False, omit_defaults=True):
     offered_tools: int = 0
     tools: tuple[str, ...] = ()
     """The scenario's tools, if any are offered. They come first among those, in this order."""
+    runs_in: dict[str, str] = {}
 
 
 def watched_agents(session: SessionWork, turn: TurnWork) -> Sequence[int]:
@@ -79,10 +80,13 @@ def watched_agents(session: SessionWork, turn: TurnWork) -> Sequence[int]:
     return 0, max(agents[1:], key=lambda n: sum(step.warm_s for step in turn.agents[n].steps))
 
 
-def price(turn: TurnWork, shared_tokens: int, planner_tokens: int, spec: ModelSpec) -> int:
+def price(
+    turn: TurnWork, shared_tokens: int, planner_tokens: int, spec: ModelSpec, inherits: bool = False
+) -> int:
     """Fill in prompt sizes, warm times and the floor. Returns the planner's context after it.
 
     `shared_tokens` are those of the kind and the tenant. `planner_tokens` is 0 in a first turn.
+    With `inherits`, each agent begins with the planner's chat.
     """
     planner, *children = turn.agents
     ends = [0.0] * len(turn.agents)
@@ -97,7 +101,9 @@ def price(turn: TurnWork, shared_tokens: int, planner_tokens: int, spec: ModelSp
             begins, joined = called, 0
             if child.depends_on is not None:
                 begins, joined = ends[child.depends_on], heads[child.depends_on]
-            own = _ChatTokens(spec, shared_tokens + turn.brief_tokens, 0, joined)
+            own = _ChatTokens(
+                spec, shared_tokens + turn.brief_tokens, chat.known * inherits, joined
+            )
             ends[index] = begins + own.take(child.steps)
             now = max(now, ends[index])
             if reads_heads(planner, position):

@@ -16,7 +16,7 @@ from stoker.bench.remote.relay import GeneratorRelay
 from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.runs import Course
 from stoker.bench.staging.conductor import Say
-from stoker.bench.staging.real import write_app
+from stoker.bench.staging.real import directories_in, write_app
 from stoker.bench.staging.standins import Standins
 from stoker.bench.staging.usage import Meter
 from stoker.cluster.machine.local import Launch, LocalCluster
@@ -41,6 +41,7 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
     setup = setup_for(WorkPlan(job.scenario), job.speed, str(records))
     write_app(setup, app)
     config = structs.replace(run_spec.config, app=str(app), data=str(data / "cluster"))
+    config.directories = directories_in(data)
     cluster = LocalCluster(config, logs=data / "logs")
     fleets = {name: fleet for name, fleet in run_spec.standins.items() if name in names}
     standins = Standins(fleets, setup, data, lambda name: Launch())

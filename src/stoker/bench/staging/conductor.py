@@ -73,6 +73,7 @@ class Conductor:
             course.live_sessions = max(course.live_sessions, sum(part.live for part in parts))
             admitted = sum(part.admitted for part in parts)
             course.admitted_sessions = max(course.admitted_sessions, admitted)
+            course.stored_sessions = sum(part.stored for part in parts)
             course.errors = [error for part in parts for error in part.errors]
             awaited = sum(part.awaited for part in parts)
             if now_s < run.warmup_s:

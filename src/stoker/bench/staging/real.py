@@ -46,6 +46,12 @@ def write_app(setup: Setup, path: Path) -> None:
     )
 
 
+def directories_in(folder: Path) -> str:
+    """Where workspaces go, so that they end with the run."""
+    (folder / "directories").mkdir(exist_ok=True)
+    return str((folder / "directories").resolve())
+
+
 class RealRun:
     """Everything that one run starts. `folder` gets their data, logs and records."""
 
@@ -106,6 +112,7 @@ class RealRun:
         job, layout, app = self._job, self._layout, self._folder / "workload.py"
         write_app(self._setup, app)
         config = layout.cluster(job, str(app), self._data, self._urls, self._injector.ip_of)
+        config.directories = directories_in(self._folder)
         if job.scenario.load.secure:
             self._token = secure(config)
             add_tenants(config, self._token, job.scenario)

@@ -33,6 +33,7 @@ async def simulate(
 ) -> Course:
     scenario, specs = job.scenario, model_specs(plan, job.speed)
     kit = Kit(setup_for(plan, job.speed, str(records)), life=sim.current_node)
+    kit.setup.places = []
     engines: dict[int, StandinEngine] = {}
     shared, chats = shared_tier(job), IdleChats(specs)
 

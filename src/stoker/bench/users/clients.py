@@ -14,7 +14,7 @@ from stoker.client import AsyncClient
 from stoker.config import ClusterConfig, TenantConfig
 
 _ONE_HOST_S = 2.0
-"""How long a viewer keeps to a host that does not serve it."""
+"""How long a viewer keeps to a host that does not serve it, in a run with faults."""
 
 
 def tenant_token(operator_token: str, tenant: str) -> str:
@@ -39,27 +39,32 @@ class Clients:
         token: str | None = None,
         ssl: SSLContext | None = None,
         tenants_have_tokens: bool = False,
+        hosts_fail: bool = False,
     ) -> None:
         self.shared = shared
-        self._urls = tuple(urls)
+        self.urls = tuple(urls)
         self._token = token
         self._ssl = ssl
         self._tenants_have_tokens = tenants_have_tokens
+        self._one_host_s = _ONE_HOST_S if hosts_fail else None
         self._open: dict[object, AsyncClient] = {}
         self._users: Counter[object] = Counter()
+
+    def token_of(self, tenant: str) -> str | None:
+        if self._token and self._tenants_have_tokens:
+            return tenant_token(self._token, tenant)
+        return self._token
 
     @asynccontextmanager
     async def of(self, tenant: str, at_one_host: bool = False) -> AsyncIterator[AsyncClient]:
         """One host is drawn at random, as by a load balancer. Its client gives up if it is lost."""
-        if not (self._urls and (at_one_host or self._tenants_have_tokens)):
+        if not (self.urls and (at_one_host or self._tenants_have_tokens)):
             yield self.shared
             return
-        token = self._token
-        if token and self._tenants_have_tokens:
-            token = tenant_token(token, tenant)
-        urls = (SystemRandom().choice(self._urls),) if at_one_host else self._urls
+        token = self.token_of(tenant)
+        urls = (SystemRandom().choice(self.urls),) if at_one_host else self.urls
         if (key := (token, urls, at_one_host)) not in self._open:
-            timeout_s = _ONE_HOST_S if at_one_host else None
+            timeout_s = self._one_host_s if at_one_host else None
             self._open[key] = AsyncClient(urls, token=token, timeout_s=timeout_s, ssl=self._ssl)
         self._users[key] += 1
         try:

@@ -16,6 +16,7 @@ from statistics import quantiles
 from subprocess import PIPE
 from typing import Self, TypeVar
 
+import aiohttp
 import msgspec
 import uvloop
 from msgspec import Struct
@@ -189,11 +190,18 @@ async def _service(load_spec: LoadSpec, kit: Kit) -> AsyncIterator[SystemUnderTe
     else:
         tls, secure = load_spec.tls, load_spec.job.scenario.load.secure
         ssl = create_default_context(cafile=tls.ca) if tls else None
-        async with AsyncClient(
-            load_spec.urls, token=load_spec.token, timeout_s=None, ssl=ssl
-        ) as client:
-            clients = Clients(client, load_spec.urls, load_spec.token, ssl, secure)
-            yield StokerService(client, kit, clients)
+        async with (
+            AsyncClient(load_spec.urls, token=load_spec.token, timeout_s=None, ssl=ssl) as client,
+            aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0, ssl=ssl or True),
+                timeout=aiohttp.ClientTimeout(),
+                headers={"Content-Type": "application/json"},
+            ) as http,
+        ):
+            clients = Clients(
+                client, load_spec.urls, load_spec.token, ssl, secure, load_spec.crowd.audits
+            )
+            yield StokerService(client, kit, clients, http)
 
 
 def _post(progress_report: ProgressReport) -> None:

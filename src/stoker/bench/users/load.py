@@ -55,6 +55,8 @@ class Crowd(Struct):
     """The most turns that may work at once."""
     audits: bool = False
     """Read each session's answers again at its end, to see that faults lost none."""
+    stored: list[int] = []
+    """The sessions that it leaves at rest before the run."""
 
 
 class Progress(Struct):
@@ -63,6 +65,7 @@ class Progress(Struct):
     refusals: int = 0
     live: int = 0
     admitted: int = 0
+    stored: int = 0
     awaited: int = 0
     """Outstanding turns that were asked before the window's end."""
     settled: bool = False
@@ -80,6 +83,7 @@ class Users:
         self._kit = kit
         self._service = service
         self._seats = crowd.seats
+        self._stored = crowd.stored
         self._audits = crowd.audits
         self._speed = kit.setup.speed
         self._cap = asyncio.Semaphore(crowd.cap) if crowd.cap else None
@@ -98,13 +102,15 @@ class Users:
     async def prepare(self) -> None:
         """Open the starting sessions, with one try each, and play the histories of old ones."""
         scenario = self._plan.scenario
+        await _at_once(map(self._open_early, self._stored))
         if not scenario.load.ramp_s:
-            await _at_once(self._open_early(seat) for seat in self._seats)
+            await _at_once(map(self._open_early, self._seats))
         if any(kind.history_tokens for kind in scenario.kinds):
             servers = scenario.models.instances * len(self._seats) / scenario.load.sessions
             histories = (self._make_old(number) for number in list(self._visits))
             await _at_once(histories, ceil(servers * _HISTORIES_PER_SERVER))
             self._progress.asked = self._progress.answered = 0
+        self._progress.stored = sum(bool(self._visits.pop(each, None)) for each in self._stored)
 
     async def play(self, epoch_at: float) -> None:
         """`epoch_at` is the wall time of the scenario's second 0."""

@@ -3,10 +3,13 @@
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 
+from aiohttp import ClientSession
+
 from stoker.bench.kit import RESTARTING_AGENT, ROOT_AGENT, Kit, agent_label, tenant_name
 from stoker.bench.planning.work import SessionWork, TurnWork, watched_agents
 from stoker.bench.records import Seen, digest, step_id
 from stoker.bench.users.clients import Clients
+from stoker.bench.users.gateway import GatewayVisit
 from stoker.bench.users.load import Visit
 from stoker.bench.users.viewer import Viewer
 from stoker.bench.workload.app import TurnAnswer
@@ -18,11 +21,21 @@ from stoker.errors import NotFound, StokerError, Unavailable
 class StokerService:
     own_refusals = 0
 
-    def __init__(self, client: AsyncClient, kit: Kit, clients: Clients | None = None) -> None:
+    def __init__(
+        self,
+        client: AsyncClient,
+        kit: Kit,
+        clients: Clients | None = None,
+        http: ClientSession | None = None,
+    ) -> None:
+        """`http` is for the gateway. With none, its sessions are played as plain ones."""
+        self._http = http
         self.clients = clients or Clients(client)
         self.kit = kit
 
     async def open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> Visit:
+        if session.style == "gateway" and self._http:
+            return GatewayVisit(self._http, self.clients, self.kit, session)
         visit = _Visit(self, session)
         await visit.open(first, ticket)
         return visit

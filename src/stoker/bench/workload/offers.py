@@ -2,12 +2,31 @@
 
 import inspect
 from collections.abc import Awaitable, Callable
+from functools import cache
 from typing import Any, Literal
 
+from msgspec import Raw, json
+
+import stoker
 from stoker.bench.workload.tools import ToolOrder, ToolOutcome
 from stoker.standins.text import text
 
 _DESCRIPTION_TOKENS = 85
+
+
+def description(name: str) -> str:
+    return text(name, _DESCRIPTION_TOKENS)
+
+
+@cache
+def schema(number: int) -> Raw:
+    """What a client that writes its own requests offers."""
+
+    async def never(order: ToolOrder) -> ToolOutcome:
+        raise NotImplementedError
+
+    name = f"tool_{number}"
+    return Raw(json.encode(stoker.App("offers").tool(name=name)(offerable(name, never)).schema()))
 
 
 def offerable(
@@ -34,7 +53,7 @@ def offerable(
         signature = signature.replace(parameters=[this, *signature.parameters.values()])
     made: Any = method if is_method else tool
     made.__signature__, made.__annotations__ = signature, tool.__annotations__
-    made.__doc__ = text(name, _DESCRIPTION_TOKENS)
+    made.__doc__ = description(name)
     return made  # type: ignore[no-any-return]
 
 

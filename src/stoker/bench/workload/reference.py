@@ -1,5 +1,7 @@
 """The expected answers: the script run one step after another, with no runtime and no cache."""
 
+from copy import copy
+
 from stoker.bench.planning.work import SessionWork, TurnWork
 from stoker.bench.workload.script import Actor, Task
 from stoker.bench.workload.tools import ToolOrder, work_out
@@ -24,7 +26,10 @@ class Reference(Actor):
         raise AssertionError("nothing in a sequential run waits")
 
     def child(self) -> "Reference":
-        return Reference(self.session, self._bytes_per_token, self._source_text)
+        child = Reference(self.session, self._bytes_per_token, self._source_text)
+        if self.session.style == "children":
+            child._chat = copy(self._chat)
+        return child
 
     async def ask(self, step: int, messages: list[str], reset: bool) -> str:
         if reset:

@@ -90,7 +90,10 @@ class Actor(ABC):
         return self._last
 
     async def develop(self, task: Task, sibling: str | None) -> str:
-        self._brief(task.turn, task.brief_tokens)
+        if self.session.style == "children":
+            self._messages = []  # Its chat is a copy of the planner's.
+        else:
+            self._brief(task.turn, task.brief_tokens)
         self._last = f"{task.plan_digest} {sibling or ''}"
         if sibling:
             self._joined.append(sibling)

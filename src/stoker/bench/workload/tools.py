@@ -1,6 +1,7 @@
 """The stand-in tools. A result is a function of the input, and of the workspace if there is one."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from zlib import crc32
 
 from msgspec import Struct
@@ -9,11 +10,13 @@ from stoker.bench.kit import Kit, instance_index
 from stoker.standins.text import written
 
 
-class ToolOrder(Struct, array_like=True, gc=False):
+class ToolOrder(Struct, array_like=True, gc=False, omit_defaults=True):
     step: int
     seconds: float
     tokens: int
     input: str
+    confined: bool = False
+    """It is a command in a real workspace."""
 
 
 class ToolOutcome(Struct, array_like=True, gc=False):
@@ -32,7 +35,12 @@ def work_out(
 
 
 async def run_tool(
-    kit: Kit, order: ToolOrder, sandbox: str, state: int = 0, holder: int = 0
+    kit: Kit,
+    order: ToolOrder,
+    sandbox: str,
+    state: int = 0,
+    holder: int = 0,
+    work: Callable[[float], Awaitable[None]] = asyncio.sleep,
 ) -> tuple[ToolOutcome, int]:
     """Take the order's time, and record it. `holder` is as in `records.STARTS`."""
     setup, recorder, instance = kit.setup, kit.recorder, instance_index(sandbox)
@@ -40,8 +48,8 @@ async def run_tool(
     started_at, finished = kit.wall(), False
     recorder.starts.add(order.step, instance, holder, started_at)
     try:
-        if seconds:
-            await asyncio.sleep(seconds)
+        if seconds or order.confined:
+            await work(seconds)
         finished = True
     finally:
         at = kit.wall()
