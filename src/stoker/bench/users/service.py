@@ -111,9 +111,10 @@ class _Visit:
             viewer.close(answered=answer is not None)
 
     async def _follow(self, turn: TurnWork, viewer: Viewer) -> str:
+        chosen = list(viewer.labels) if self._session.watch == "one" else ()
         async with (
             self._reaching(turn, at_one_host=True) as handle,
-            aclosing(handle.stream(TurnAnswer)) as items,
+            aclosing(handle.stream(TurnAnswer, agents=chosen)) as items,
         ):
             async for item in items:
                 if isinstance(item, Provisional):

@@ -29,11 +29,11 @@ class Viewer:
     def __init__(self, kit: Kit, step: int, labels: Collection[str]) -> None:
         self._kit = kit
         self._step = step
-        self._labels = labels
+        self.labels = labels
         self._replies: dict[str, _Reply] = {}
 
     def show(self, piece: Provisional) -> None:
-        if piece.tool or piece.label not in self._labels:
+        if piece.tool or piece.label not in self.labels:
             return
         reply = self._replies.get(piece.future)
         if reply is None or not piece.offset:
