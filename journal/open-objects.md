@@ -46,10 +46,6 @@ A worker for each tenant would close it. A worker of a framework holds about 13 
 
 [Reading an attribute](bugs/a-lost-class-parked-every-call.md) can be watched only in a plain `__dict__`. Other objects park as they load, since the alternative is a wrong answer from `is` or `isinstance`.
 
-## A namesake of a renamed class
-
-A snapshot of an earlier release does not say which classes [had namesakes](bugs/a-renamed-class-was-found-in-another-module.md), so a rename looks like a move until the object's next save. Never searching would park the moves that work today.
-
 ## The workspace's shell
 
 The tests are in `tests/known/test_open_workspaces.py`. Nothing was tried in code for the last two.

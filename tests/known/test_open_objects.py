@@ -11,7 +11,6 @@ import pytest
 import stoker
 from stoker.errors import BadRequest, StokerError
 from stoker.protocol.outcomes import OK
-from stoker.workflow.objects.graph import stored
 from stoker.workflow.objects.lifecycle import Lifecycle
 from tests.engines.mock import DONE, ask, delta, engine_on, said, streamed
 from tests.host.rig import simulated, turn
@@ -164,16 +163,3 @@ def test_a_slot_whose_class_is_gone_parks_only_the_call_that_uses_it(tmp_path):
         _, state = node.run(tmp_path, "a")
         write(tmp_path, main=source("", slots, "return x and self.doc"))
         assert node.run(tmp_path, [0], state)[0] == [0]
-
-
-@open_bug("an earlier release's snapshot does not say that its class had a namesake")
-def test_a_renamed_class_of_an_earlier_release_is_not_taken_for_its_namesake(tmp_path):
-    nodes_then = [stored.GraphNode("object", attributes=["it", [1]])]
-    nodes_then.append(stored.GraphNode(stored.NAMED, [stored.HOME, "State"]))
-    state = stored.encode(
-        stored.Snapshot(stored.Graph({stored.SELF: [0]}, nodes_then, home="main"))
-    )
-    main = source("import other\nclass Stage: pass", "", "return self.it is other.State")
-    write(tmp_path, main=main, other="class State: pass")
-    with nodes(1) as [node]:
-        assert node.run(tmp_path, "a", state)[0] != [True]

@@ -61,7 +61,9 @@ STATE = "import enum, stoker\nclass State(enum.Enum): PAID = 1\n"
 EARLIER = "import v1\napp = stoker.App('shop', version='2', previous=[v1.app])\n"
 
 
-@pytest.mark.parametrize(("before", "after"), [("import other\n",) * 2, ("", EARLIER)])
+@pytest.mark.parametrize(
+    ("before", "after"), [("import other\n",) * 2, ("", EARLIER), ("", "import other\n")]
+)
 def test_a_renamed_class_is_not_taken_for_one_that_has_its_old_name(tmp_path, before, after):
     write(tmp_path, other=STATE, v1="import other, stoker\napp = stoker.App('shop')")
     with nodes(1) as [node]:
@@ -71,6 +73,21 @@ def test_a_renamed_class_is_not_taken_for_one_that_has_its_old_name(tmp_path, be
         write(tmp_path, main=source(renamed, "", "return x and self.it is Stage.PAID"))
         answers, state = node.run(tmp_path, [0, 1], state)
         assert answers[0] == 0 and "no longer has" in str(answers[1])
+        assert "no longer has" in str(node.run(tmp_path, [1], state)[0])  # Also once saved again.
+
+
+def test_a_renamed_class_of_an_earlier_release_is_not_taken_for_its_namesake(tmp_path):
+    nodes_then = [stored.GraphNode("object", attributes=["it", [1]])]
+    nodes_then.append(stored.GraphNode(stored.NAMED, [stored.HOME, "State"]))
+    state = stored.encode(
+        stored.Snapshot(stored.Graph({stored.SELF: [0]}, nodes_then, home="main"))
+    )
+    main = source("import other\nclass Stage: pass", "", "return self.it is other.State")
+    write(tmp_path, main=main, other="class State: pass")
+    with nodes(1) as [node]:
+        assert "no longer has" in str(node.run(tmp_path, "a", state)[0])
+        write(tmp_path, main=main.replace("class Stage: pass", "from other import State"))
+        assert node.run(tmp_path, "a", state)[0] == [True]
 
 
 def test_a_class_that_has_moved_is_found_beside_an_earlier_version(tmp_path):

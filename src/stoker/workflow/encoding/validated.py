@@ -83,7 +83,7 @@ class _Finder(Finder):
         super().__init__(imported, graph)
         self._annotated = classes
 
-    def named(self, key: str, qualified_name: str, may_have_moved: bool = True) -> Any:
+    def named(self, key: str, qualified_name: str, classes_then: int | None = None) -> Any:
         if key == _ANNOTATED:
             return self._annotated[qualified_name]
-        return super().named(key, qualified_name, may_have_moved)
+        return super().named(key, qualified_name, classes_then)

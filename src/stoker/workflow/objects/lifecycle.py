@@ -26,6 +26,7 @@ from stoker.workflow.objects.constructors import UNRECORDED
 from stoker.workflow.objects.format2 import reader as format2
 from stoker.workflow.objects.graph import fitting, stored
 from stoker.workflow.objects.graph.layouts import ABSENT
+from stoker.workflow.objects.graph.names import digest_of_classes
 from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA
 from stoker.workflow.objects.graph.unknown import UnknownParts
 from stoker.workflow.objects.graph.writer import TEMPORARY, Unsavable
@@ -107,6 +108,7 @@ class Lifecycle:
         for each, _ in self.imported.made.values():
             if issubclass(type(each), type) and self.imported.is_the_apps(each.__module__):
                 constructors.digest_of(each)
+        digest_of_classes(self.imported)
 
     async def open(
         self, state: bytes | None, arguments: Arguments, has_files: bool = False

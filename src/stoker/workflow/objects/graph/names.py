@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import sys
-from functools import cached_property
+from functools import lru_cache
 from importlib import import_module
 from types import ModuleType
 from typing import Any
+
+from xxhash import xxh3_64_intdigest
 
 from stoker.workflow.objects.graph.layouts import ABSENT, layout_of
 from stoker.workflow.objects.graph.stored import HOME, Graph
@@ -29,19 +31,23 @@ def goes_by_name(value: Any, imported: Imported) -> bool:
     return not (is_data and can_be_copied(cls, imported.package))
 
 
-def has_a_namesake(cls: type, imported: Imported) -> bool:
-    """Whether the app has another class of its name, to which it could seem to have moved."""
-    first, _, rest = cls.__qualname__.partition(".")
-    tops = (vars(module).get(first) for module in imported.modules.values())
-    return any(issubclass(type(it), type) and look_up(it, rest) is not cls for it in tops)
+@lru_cache(maxsize=64)
+def digest_of_classes(imported: Imported) -> int:
+    """A digest of the names of the app's classes, without their modules. Moving one leaves it as it
+    was. Renaming one changes it, even if another class has or gets the old name."""
+    own = _own_version(imported)
+    classes = (each for each, _ in own.made.values() if issubclass(type(each), type))
+    names = sorted(each.__qualname__ for each in classes if own.is_the_apps(each.__module__))
+    return xxh3_64_intdigest(" ".join(names).encode())
 
 
 class Finder:
     def __init__(self, imported: Imported, graph: Graph) -> None:
         self._imported, self._graph = imported, graph
 
-    def named(self, key: str, qualified_name: str, may_have_moved: bool = True) -> Any:
-        """`ABSENT` if a deploy has removed it."""
+    def named(self, key: str, qualified_name: str, classes_then: int | None = None) -> Any:
+        """`ABSENT` if a deploy has removed it. A class is looked for in other modules only if the
+        `digest_of_classes` is still `classes_then`."""
         imported, graph = self._imported, self._graph
         module = imported.home if key == HOME else key
         if graph.home != imported.home and key != HOME:
@@ -51,27 +57,29 @@ class Finder:
                 module = imported.package + dot + rest
             if key in (*graph.reached, *graph.routes) and module not in imported.modules:
                 return self._elsewhere(qualified_name)
-        if (found := look_up(_module(module), qualified_name)) is not ABSENT or not may_have_moved:
+        found = look_up(_module(module), qualified_name)
+        if found is not ABSENT or classes_then != digest_of_classes(imported):
             return found
         return moved if isinstance(moved := self._elsewhere(qualified_name), type) else ABSENT
 
     def _elsewhere(self, qualified_name: str) -> Any:
         """The only value of that name in any module of this version of the app."""
-        found = (look_up(module, qualified_name) for module in self._own_modules)
+        modules = _own_version(self._imported).modules.values()
+        found = (look_up(module, qualified_name) for module in modules)
         alike = {id(each): each for each in found if each is not ABSENT}
         return alike.popitem()[1] if len(alike) == 1 else ABSENT
 
-    @cached_property
-    def _own_modules(self) -> list[ModuleType]:
-        """Without those that are reached only through the module of an earlier version's app."""
-        imported = self._imported
-        apps = {module: _apps_in(module) for module in imported.modules.values()}
-        newer = set().union(*apps.values())
-        earlier = {it for app in newer for it in app.versions().values() if it is not app}
-        avoided = [module for module, held in apps.items() if held and held <= earlier]
-        if avoided and sys.modules[imported.home] not in avoided:
-            imported = Imported(imported.home, avoided)
-        return list(imported.modules.values())
+
+@lru_cache(maxsize=64)
+def _own_version(imported: Imported) -> Imported:
+    """Without the modules that are reached only through that of an earlier version's app."""
+    apps = {module: _apps_in(module) for module in imported.modules.values()}
+    newer = set().union(*apps.values())
+    earlier = {it for app in newer for it in app.versions().values() if it is not app}
+    avoided = [module for module, held in apps.items() if held and held <= earlier]
+    if avoided and sys.modules[imported.home] not in avoided:
+        return Imported(imported.home, avoided)
+    return imported
 
 
 def _apps_in(module: ModuleType) -> set[Any]:

@@ -64,7 +64,9 @@ class GraphNode(Struct, array_like=True, omit_defaults=True):
     """The fields that its class lacked, each with `Carried.was_set`. Their values are among its
     attributes, or are the last items of a named tuple."""
     has_a_namesake: bool = False
-    """It is a class, and another module of the app had another of the same name."""
+    """Only format 5 wrote it, and nothing reads it."""
+    among: int | None = None
+    """For one of the app's classes, the `digest_of_classes` then. None before format 6."""
 
 
 NAMED = "named"

@@ -31,7 +31,7 @@ from stoker.workflow.encoding.ordered import OrderedSet
 from stoker.workflow.objects.graph import hashing, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, ValueLayout, per_class
 from stoker.workflow.objects.graph.lost import Lost, Tripwire
-from stoker.workflow.objects.graph.names import goes_by_name, has_a_namesake, look_up
+from stoker.workflow.objects.graph.names import digest_of_classes, goes_by_name, look_up
 from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, GraphNode
 from stoker.workflow.objects.graph.unknown import UnknownParts
@@ -351,8 +351,9 @@ class GraphWriter:
             return self._named(module, name)
         self.classes.append(value)
         node = self._named(module, name, layouts.tuple_fields(value) or fields_of(value))
-        if self._known is None:  # A constant's digest must not depend on it.
-            node.has_a_namesake = has_a_namesake(value, self._imported)
+        # A constant's digest must not depend on it.
+        if self._known is None and module in self._imported.modules:
+            node.among = digest_of_classes(self._imported)
         return node
 
     def _named(self, module: str, name: str, fields: Iterable[str] = ()) -> GraphNode:
