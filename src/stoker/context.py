@@ -16,6 +16,19 @@ from stoker.protocol.sharding import born_in
 from stoker.settings import ChangeChecks, Tenants
 
 
+class Outbox:
+    """One value that outlasts its node's process. This one is for simulations, and is in memory."""
+
+    _value = b""
+
+    def read(self) -> bytes:
+        """Return what an earlier process wrote last, if anything."""
+        return self._value
+
+    async def write(self, value: bytes) -> None:
+        self._value = value
+
+
 @dataclass(frozen=True, slots=True)
 class NodeContext:
     """Nodes read durations from `loop.time()`, dates from `wall`, and chance from `rng`."""
@@ -51,6 +64,8 @@ class NodeContext:
     """What the ledger holds under the gateway's `SPARES_KEY`."""
     note_departures: Callable[[Mapping[int, int]], None] | None = None
     """Keeps, outside the ledger, how many moves some shards had made before they left the cell."""
+    unsent_bills: Outbox | None = None
+    """Where a host keeps its gateway's bills while the ledger cannot take them."""
 
     @property
     def born(self) -> range:

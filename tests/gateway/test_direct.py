@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections import Counter, defaultdict
 from contextlib import suppress
+from copy import copy
 from random import Random
 from types import SimpleNamespace
 
@@ -17,7 +18,7 @@ from stoker.gateway import agent
 from stoker.gateway.bodies import read_request
 from stoker.host.core.direct import UNSERVED_S
 from stoker.host.core.events import TenantsPaused
-from stoker.host.operations.totals import BILL_WAIT_S
+from stoker.host.operations.direct_bills import BILL_WAIT_S
 from stoker.host.serving import homes
 from stoker.protocol import operations as op
 from stoker.protocol import requests as rq
@@ -268,6 +269,32 @@ def test_only_the_first_answer_waits_for_a_ledger_that_is_away_and_all_are_bille
         assert await billed(c) == 41
 
     run(scenario)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("seed", range(3))
+def test_answers_beside_a_lost_ledger_are_billed_once_though_their_host_dies(fault, seed):
+    async def scenario(c):
+        old_disks, answered = [], 0
+        for life in range(2):
+            for n in range(seed):
+                await c.ask("a", "b", f"sound {life} {n}")
+            with c.cluster.faulty(fault, "ledger", [], count=3):
+                for n in range(3):
+                    await asyncio.sleep(0.4 * seed)
+                    await asyncio.gather(*(c.ask("a", "b", f"{life} {n} {k}") for k in range(2)))
+                c.cluster.kill("host-0")
+            answered += seed + 6
+            old_disks.append(copy(c.cluster.outboxes["host-0"]))
+            c.cluster.start("host-0")
+            assert await billed(c) == answered
+        for disk in old_disks:
+            c.cluster.kill("host-0")
+            c.cluster.outboxes["host-0"] = disk
+            c.cluster.start("host-0")
+            assert await billed(c) == answered
+
+    run(scenario, seed)
 
 
 def test_a_shut_door_refuses_only_new_sessions(monkeypatch):

@@ -9,7 +9,8 @@ import pytest
 
 import stoker
 from stoker import sim
-from stoker.host.operations.totals import Adder, DirectBiller, read_totals
+from stoker.host.operations.direct_bills import DirectBiller
+from stoker.host.operations.totals import Adder, read_totals
 from stoker.host.storage.bills import BILLS, UsageCounts, bill_key
 from stoker.ledger.interface import LedgerUnavailable, Range
 from stoker.ledger.memory import MemoryLedger

@@ -28,18 +28,6 @@ def test_a_made_up_reply_does_not_pass_admission_control(monkeypatch):
     unkeyed.run(scenario)
 
 
-@known("a request with no key must be answered without a ledger, and a host has no other store")
-def test_a_request_that_is_answered_while_the_ledger_is_away_is_billed_though_its_host_dies():
-    async def scenario(c):
-        with c.cluster.faulty("kill", "ledger", [], count=3):
-            await c.ask("a", "b", "first")
-            await c.ask("a", "b", "second")
-            c.cluster.kill("host-0")
-        assert await unkeyed.billed(c) == 2
-
-    unkeyed.run(scenario)
-
-
 @known("a session remembers only so many keys")
 def test_a_session_remembers_every_key(monkeypatch):
     async def scenario(c):

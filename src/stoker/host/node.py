@@ -362,6 +362,7 @@ class Host:
                     self._rt.state.lineage = stored.decode(lineage, str)
                 self._admission.secret = stored.decode(reply.reads[0][0][1], bytes)
                 self._note_private(await record_private(ledger, self._ctx.cluster))
+                await self._operations.biller.recover()
                 await self._membership.refresh()
                 return
             await asyncio.sleep(HEARTBEAT_S)

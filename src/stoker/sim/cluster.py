@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from stoker.client import AsyncClient
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, LedgerConfig, NodeConfig
-from stoker.context import NodeContext
+from stoker.context import NodeContext, Outbox
 from stoker.control.executors import ModelServer
 from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
@@ -107,6 +107,8 @@ class SimCluster:
         self._engines = engines
         self._stopped = False
         self._policy = policy or load_policy(config.policy)
+        self.outboxes: dict[str, Outbox] = {}
+        """What each node has on its disk."""
         self._counters = [ledger.counters for ledger in self.ledgers]
 
     async def __aenter__(self) -> Self:
@@ -168,6 +170,7 @@ class SimCluster:
             founders=self._founders * (config.cell < self._founders),
             other_hosts=self.config.hosts_beyond(config.cell),
             open_ledger=lambda other: LedgerClient(self.ledgers[other.cell], name, process),
+            unsent_bills=self.outboxes.setdefault(name, Outbox()),
         )
         self._counters.append(ctx.counters)
         node = process.context.copy().run(self._build, ctx)

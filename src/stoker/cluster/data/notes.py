@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
+from stoker.context import Outbox
 from stoker.system.durable import durable_file
 
 log = logging.getLogger(__name__)
@@ -59,3 +60,15 @@ class Note(Generic[K, V]):
 
     def on_unsaved(self) -> None:
         pass
+
+
+class FileOutbox(Outbox):
+    def __init__(self, path: Path, subject: str) -> None:
+        self._note = Note(path, subject, dict[str, bytes])
+
+    def read(self) -> bytes:
+        return self._note.entries.get("value", b"")
+
+    async def write(self, value: bytes) -> None:
+        self._note.update({"value": value})
+        await self._note.flush()

@@ -15,6 +15,7 @@ from stoker.cluster.data.catching_up import keep_settling
 from stoker.cluster.data.departures import Departures
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.notes import FileOutbox
 from stoker.cluster.data.resharding import earlier_ids
 from stoker.cluster.data.rights import recall_rights
 from stoker.cluster.data.shape import until_answered
@@ -116,6 +117,7 @@ async def run_nodes(
                 open_ledger=partial(_open_other_cell, config, identity),
                 earlier_ids=earlier_ids(spares if node.role == "host" else []),
                 note_departures=departures.update,
+                unsent_bills=FileOutbox(Path(config.data, node.name, "bills"), f"{cluster}/{cell}"),
             )
             if note := rights.get(node.name):
                 note.follow(ctx.tenants)

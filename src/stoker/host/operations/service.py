@@ -14,9 +14,10 @@ from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.peers import Peers
 from stoker.host.operations.budgets import CELLS_WAIT_S, Budgets
 from stoker.host.operations.deploy_watch import DeployWatch
+from stoker.host.operations.direct_bills import DirectBiller
 from stoker.host.operations.servers import ServerAdmin
 from stoker.host.operations.tenants import TenantAdmin
-from stoker.host.operations.totals import Adder, DirectBiller, read_totals, summed
+from stoker.host.operations.totals import Adder, read_totals, summed
 from stoker.host.operations.usage_copies import UsageCopies
 from stoker.host.runtime import Runtime
 from stoker.host.serving.forwarding import Forwarder
@@ -55,7 +56,9 @@ class Operations:
     ) -> None:
         self.budgets = Budgets(ctx.tenants, self._read_month, self._today, lambda: peers.confirmed)
         unbilled = runtime.private_shard.unbilled
-        self.biller = DirectBiller(ctx.ledger, ctx.node.name, ctx.incarnation, unbilled)
+        self.biller = DirectBiller(
+            ctx.ledger, ctx.node.name, ctx.incarnation, unbilled, ctx.unsent_bills
+        )
         self._ctx = ctx
         self._rt = runtime
         self._membership = membership
@@ -193,6 +196,7 @@ class Operations:
             group.create_task(self._keep_counters())
             billing = partial(self.biller.run, lambda: len(self._peers.hosts))
             group.create_task(ctx.errors.keep_running("billing gateway calls", billing))
+            group.create_task(ctx.errors.keep_running("saving bills", self.biller.keep_saving))
             for work in (adder.add_up, self._servers.look_up_names, self._servers.place):
                 group.create_task(self._repeat(work, self._leads))
             group.create_task(self._repeat(self._copies.renew_next, self._leads_among_cells))

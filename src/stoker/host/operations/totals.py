@@ -11,13 +11,12 @@ billed                    how far the bills have been added up
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 from datetime import date
 from itertools import groupby
 
 from msgspec import Struct
 
-from stoker.errors import BadRequest, TooLarge, Unavailable
+from stoker.errors import BadRequest, TooLarge
 from stoker.host.storage.bills import BILLS, UsageCounts, pack, unpack
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -31,7 +30,6 @@ from stoker.ledger.interface import (
 )
 from stoker.protocol import stored
 from stoker.protocol.operations import Used
-from stoker.protocol.outcomes import Timing
 
 USED, PARTING = b"used/", b"parting/"
 PROGRESS = b"billed"
@@ -39,11 +37,6 @@ GAP_S = 0.1
 """After each full transaction, so that totals take at most 1,000 of a ledger's writes a second."""
 IDLE_S = 2.0
 """After a look that finds no bill."""
-BILL_WAIT_S = 0.1
-"""The longest that a direct call's answer waits for its bill."""
-BILL_GAP_S = 0.0025
-"""A host rests this long between bills for each host, so that a cell writes 400 a second."""
-BILL_RETRY_S, LAST_BILL_S = 1.0, 2.0
 MONTHS_MAX = 24
 ROWS_MAX = 100_000
 SLICE_LINES = 2000
@@ -146,82 +139,6 @@ class Adder:
         if not (await self._ledger.txn([self._guard], [*writes, put])).ok:
             raise _Overtaken
         self._guard, self._progress = Guard(*put), progress
-
-
-class DirectBiller:
-    """Bills a host's direct calls, which are in no log. Their answers wait for that, so that a
-    killed host has answered nothing that is not billed. They never wait long for a ledger."""
-
-    def __init__(self, ledger: Ledger, host: str, incarnation: str, unbilled: UsageCounts) -> None:
-        self._ledger = ledger
-        self._receipt = Guard(b"%b/%b" % (PROGRESS, host.encode()), None)
-        """Names the last of this host's bills that is known to have landed."""
-        self._incarnation = incarnation
-        self._unbilled = unbilled
-        self._count = 0
-        self._bill: Put | None = None
-        """It is sent again, unchanged, until it is known to have landed."""
-        self._due = asyncio.Event()
-        self._next: asyncio.Event | None = None
-        """Releases the answers whose calls will be in the next bill."""
-        self._is_slow = False
-
-    async def bill(self, tenant: str, pool: str, timing: Timing) -> None:
-        """Returns once the call is billed, or at once while the ledger is slow or away."""
-        self._unbilled.count(tenant, pool, timing)
-        self._due.set()
-        if self._is_slow:
-            return
-        if self._next is None:
-            self._next = asyncio.Event()
-            asyncio.get_running_loop().call_later(BILL_WAIT_S, self._stop_waiting, self._next)
-        await self._next.wait()
-
-    def _stop_waiting(self, billed: asyncio.Event) -> None:
-        self._is_slow |= not billed.is_set()
-        billed.set()
-
-    async def run(self, hosts: Callable[[], int]) -> None:
-        """Calls that end during one commit share the next. `hosts` counts those of the cell."""
-        now = asyncio.get_running_loop().time
-        while True:
-            if not (self._bill or self._unbilled):
-                self._due.clear()
-                await self._due.wait()
-            billed, self._next, began_s = self._next, None, now()
-            try:
-                await self.flush()
-            except Unavailable:
-                self._is_slow, rest_s = True, BILL_RETRY_S
-            else:
-                self._is_slow = now() - began_s >= BILL_WAIT_S
-                rest_s = began_s + min(hosts() * BILL_GAP_S, BILL_WAIT_S / 2) - now()
-            finally:
-                if billed:
-                    billed.set()
-            await asyncio.sleep(rest_s)
-
-    async def flush(self) -> None:
-        """Raises `LedgerUnavailable`."""
-        if self._bill is None and self._unbilled:
-            self._count += 1
-            key = f"direct/{self._incarnation}/{self._count}".encode()
-            self._bill = Put(BILLS + key, self._unbilled.take())
-        while (bill := self._bill) is not None:
-            receipt = Put(key := self._receipt.key, stored.encode(bill.key))
-            if (await self._ledger.txn([self._receipt], [bill, receipt])).ok:
-                self._receipt = Guard(*receipt)
-            else:
-                self._receipt = Guard(key, await read_key(self._ledger, key))
-            if self._receipt.value == receipt.value:
-                self._bill = None
-
-    async def close(self) -> None:
-        """Bill the last calls of a host that has stopped, unless its ledger is away."""
-        with suppress(TimeoutError, Unavailable):
-            async with asyncio.timeout(LAST_BILL_S):
-                while self._bill or self._unbilled:
-                    await self.flush()
 
 
 async def read_totals(

@@ -14,7 +14,7 @@ from stoker.host.core.direct import root_of
 from stoker.host.core.events import CallerLeft, DirectCalled
 from stoker.host.core.state import DirectCaller, StepState
 from stoker.host.operations.budgets import Budgets
-from stoker.host.operations.totals import DirectBiller
+from stoker.host.operations.direct_bills import DirectBiller
 from stoker.host.runtime import Runtime
 from stoker.host.serving.admission import REFUSALS_MAX, AdmissionControl
 from stoker.host.serving.homes import Homes, Keys
