@@ -4,7 +4,9 @@ import asyncio
 from collections.abc import Collection
 from typing import Any
 
+from stoker.workflow.calls import CallKind
 from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.receives import ReceiveFuture
 
 
 def awaited_calls(
@@ -25,6 +27,8 @@ def awaited_calls(
         seen.add(id(link))
         if isinstance(link, list):
             links += (each.future if isinstance(each, Work) else each for each in link)
+        elif isinstance(link, ReceiveFuture):  # One call serves all of an agent's receives.
+            links += (work.future for work in open_ if work.call.kind is CallKind.RECEIVE)
         elif isinstance(link, Future):
             links += (*link._work.holes, link._work.call_queue) if link._work else ()
         elif isinstance(link, asyncio.Task):
