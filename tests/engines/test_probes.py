@@ -282,12 +282,15 @@ async def test_a_reply_settles_where_an_api_with_no_list_of_models_is(status, ap
 
 
 @pytest.mark.parametrize(("rank", "held"), [(0, 2), (1, None)])
-async def test_another_ranks_work_is_no_sign_of_progress(rank, held, monkeypatch):
+@pytest.mark.parametrize("first", [0, 1, 9], ids="the machine begins at rank {}".format)
+async def test_another_ranks_work_is_no_sign_of_progress(rank, held, first, monkeypatch):
     async def metrics(request):
         made.append(1)
         counts = {"generation_tokens_total": (len(made), 0), "num_requests_running": (2, 3)}
         lines = (
-            f'vllm:{name}{{engine="{n}"}} {of[n]}' for name, of in counts.items() for n in (0, 1)
+            f'vllm:{name}{{engine="{first + n}"}} {of[n]}'
+            for name, of in counts.items()
+            for n in (0, 1)
         )
         return web.Response(text="\n".join(lines))
 

@@ -49,7 +49,8 @@ class VllmEngine(TokenIdEngine):
             families = text_string_to_metric_families("\n".join(lines))
             samples = [sample for family in families for sample in family.samples]
             if (rank := self._config.rank) is not None:  # Another rank's work says nothing of it.
-                samples = [it for it in samples if it.labels.get("engine") in (None, str(rank))]
+                own = _label_of(rank, {it.labels.get("engine", "") for it in samples})
+                samples = [it for it in samples if it.labels.get("engine") in (None, own)]
             requests = int(sum(sample.value for sample in samples if sample.name in _REQUESTS))
         except (ValueError, OverflowError):
             return None
@@ -104,3 +105,10 @@ class VllmEngine(TokenIdEngine):
         if completion.priority and _NO_PRIORITY not in quirks:
             fields["priority"] = int32(completion.priority)
         return fields
+
+
+def _label_of(rank: int, labels: set[str]) -> str:
+    """A request names a rank by its place among those that the server's API manages, and metrics
+    by its number in the whole deployment. They differ with hybrid or external load balancing."""
+    numbers = sorted(int(label) for label in labels if label.isdecimal())
+    return str(numbers[rank] if rank < len(numbers) else rank)
