@@ -23,6 +23,7 @@ from stoker.blobs.limiter import RequestLimiter
 from stoker.blobs.messages import BlobAnswer, BlobMessage, PutBlob, Relay, Request, unwrapped
 from stoker.blobs.names import BLOB_BYTES_MAX, parse_name
 from stoker.config import split_address
+from stoker.net.names import HostName
 
 M = TypeVar("M", bound=BlobMessage)
 
@@ -128,6 +129,7 @@ class RemoteMember:
     ) -> None:
         self.name = name
         self._address = address
+        self._host = HostName(split_address(address)[0])
         self._tls = tls
         self._belongs = belongs
         self._idle: list[_BlobConnection] = []
@@ -165,7 +167,10 @@ class RemoteMember:
 
     async def _connect(self) -> _BlobConnection:
         host, port = split_address(self._address)
-        reader, writer = await asyncio.open_connection(host, port, limit=_PIECE_BYTES)
+        reader, writer = await self._host.connect(
+            partial(asyncio.open_connection, port=port, limit=_PIECE_BYTES),
+            lambda it: it[1].close(),
+        )
         connection = _BlobConnection(reader, writer)
         try:
             writer.write(MARK)

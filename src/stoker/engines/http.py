@@ -295,7 +295,9 @@ class HttpClient:
     async def _connect(self, exchange: Exchange, pieces: Sequence[bytes]) -> None:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                transport, connection = await self._open_any(await self._host.addresses())
+                transport, connection = await self._host.connect(
+                    self._open, lambda it: it[0].abort()
+                )
             if transport.is_closing():
                 raise ConnectionResetError("the server closed the connection")
         except Exception as error:
@@ -304,16 +306,6 @@ class HttpClient:
         else:
             exchange.connecting = None
             connection.send(exchange, pieces)
-
-    async def _open_any(self, addresses: list[str]) -> tuple[asyncio.Transport, _HttpConnection]:
-        for address in addresses[:-1]:
-            try:
-                return await self._open(address)
-            except ssl.SSLError:  # It was reached, and this says more than the next refusal would.
-                raise
-            except OSError:
-                continue
-        return await self._open(addresses[-1])
 
     async def _open(self, address: str) -> tuple[asyncio.Transport, _HttpConnection]:
         base, is_secure = self._base, self._base.scheme == "https"

@@ -16,6 +16,7 @@ from stoker.ledger.tls import member_context
 from stoker.ledger.vetting import IDENTITY_KEY, MemberVerifier
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.ledger.wire.http2 import ConnectionBroken, Http2, Http2Response, encode_headers
+from stoker.net.names import HostName
 
 R = TypeVar("R", bound=Message)
 T = TypeVar("T")
@@ -135,6 +136,7 @@ class Channel:
         self._vetting = vetting
         self._context = member_context(tls, "h2") if tls else None
         self._connection: _GrpcConnection | None = None
+        self._host = HostName(split_address(address)[0])
         self._connecting = asyncio.Lock()
         self._headers: dict[str, bytes] = {}
 
@@ -227,12 +229,22 @@ class Channel:
         try:
             async with asyncio.timeout(timeout_s), self._connecting:
                 if self._connection is None or not self._connection.open:
-                    _, self._connection = await asyncio.get_running_loop().create_connection(
-                        _GrpcConnection, *split_address(self.address), ssl=self._context
+                    _, self._connection = await self._host.connect(
+                        self._open, lambda it: it[0].abort()
                     )
                 return self._connection
         except OSError as error:
             raise self._failure(error, timeout_s) from None
+
+    async def _open(self, address: str) -> tuple[asyncio.Transport, _GrpcConnection]:
+        name, port = split_address(self.address)
+        return await asyncio.get_running_loop().create_connection(
+            _GrpcConnection,
+            address,
+            port,
+            ssl=self._context,
+            server_hostname=name if self._context else None,
+        )
 
     def _encode_headers(self, method: str) -> bytes:
         headers = {

@@ -2,15 +2,22 @@
 
 import asyncio
 import socket
+import ssl
 import time
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from contextlib import suppress
 from ipaddress import ip_address
 from threading import Thread
+from typing import Any, TypeVar
 
 PATIENCE_S = 1.0
 """How long a look-up is waited for while an earlier answer is known."""
+HEAD_START_S = 0.25
+"""How long one address has to connect before the next is tried beside it, as RFC 8305 advises."""
 _NO_ADDRESS = (socket.EAI_NONAME, socket.EAI_NODATA)
+
+T = TypeVar("T")
 
 
 def begin_look_up(host: str) -> Future[list[str]]:
@@ -43,6 +50,40 @@ class HostName:
         self._last: list[str] = []
         self._asking: Future[list[str]] | None = None
         self._asked_s = 0.0
+        self._best = ""
+        """The address that connected last."""
+
+    async def connect(
+        self, open: Callable[[str], Coroutine[Any, Any, T]], close: Callable[[T], object]
+    ) -> T:
+        """Return the first connection that `open` makes to any of the addresses, and `close` any
+        other. An address that drops packets would otherwise use up the caller's whole timeout."""
+        untried = sorted(await self.addresses(), key=lambda address: address != self._best)
+        if len(untried) == 1:
+            return await open(untried[0])
+        trying: dict[asyncio.Task[T], str] = {}
+        try:
+            while True:
+                if untried:
+                    address = untried.pop(0)
+                    trying[asyncio.create_task(open(address))] = address
+                wait_s = HEAD_START_S if untried else None
+                done, _ = await asyncio.wait(trying, timeout=wait_s, return_when="FIRST_COMPLETED")
+                for task in sorted(done, key=lambda it: it.exception() is not None):
+                    address, error = trying.pop(task), task.exception()
+                    if error is None:
+                        self._best = address
+                        return task.result()
+                    # A TLS error comes from a server, so it says more than the next refusal would.
+                    is_final = isinstance(error, ssl.SSLError) or not isinstance(error, OSError)
+                    if is_final or not (trying or untried):
+                        raise error
+        finally:
+            for task in trying:
+                task.cancel()
+                task.add_done_callback(
+                    lambda it: it.cancelled() or it.exception() or close(it.result())
+                )
 
     async def addresses(self) -> list[str]:
         """Raises `OSError` if it has none."""
