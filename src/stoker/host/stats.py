@@ -1,12 +1,13 @@
 """One host's gauges and counters, for `stoker status` and the metrics."""
 
+from operator import itemgetter
 from statistics import quantiles
 
 from stoker.host.core.elsewhere import context_warnings
 from stoker.host.runtime import Runtime
 from stoker.host.serving.views import loose_end_counts, session_counts
 from stoker.host.storage.committer import Committer
-from stoker.protocol.requests import HostStats
+from stoker.protocol.requests import LATEST_ENDS, HostStats
 from stoker.protocol.signals import Summary
 
 
@@ -21,4 +22,17 @@ def host_stats(
         cuts[49], cuts[98], reachable, summary,
         [*rt.warnings.values(), *rt.fleet.warnings(rt.now()), *context_warnings(rt.fleet.servers)],
         *loose_end_counts(rt), recent=dict(rt.counters - rt.earlier_counters[0]),
+        latest_ends=_latest_ends(rt),
     )  # fmt: skip
+
+
+def _latest_ends(rt: Runtime) -> list[tuple[float, bool]]:
+    """They are read from the sessions, so they outlast a host, and leave with a deletion."""
+    judged, ends = {"done": False, "failed": True}, []
+    for shard in rt.shards.values():
+        ends += [
+            (it.updated_at, judged[it.state]) for it in shard.rows.values() if it.state in judged
+        ]
+        resident = (it for it in shard.sessions.values() if it.opened and it.state in judged)
+        ends += [(it.history.updated_at, judged[it.state]) for it in resident]
+    return sorted(ends, key=itemgetter(0))[-LATEST_ENDS:]

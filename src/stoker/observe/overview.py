@@ -13,7 +13,7 @@ from stoker.blobs.interface import MemberState
 from stoker.config import SANDBOX_POOL, NodeConfig
 from stoker.ledger.interface import Health
 from stoker.observe.wording import counted, some_of
-from stoker.protocol.requests import CellStats, ClusterStats, InstanceStats
+from stoker.protocol.requests import LATEST_ENDS, CellStats, ClusterStats, InstanceStats
 from stoker.protocol.signals import Load
 
 WINDOW_S = 30.0
@@ -246,7 +246,7 @@ def summarise(
         overview.warnings += (place + text for text in _of_cell(cell, overview.ledgers))
     overview.warnings += _of_blobs(overview.ledgers, blobs)
     overview.warnings += _of_hosts(overview, stats.shards, nodes)
-    overview.warnings += _of_failures(overview, window)
+    overview.warnings += _of_failures(overview, window, stats)
     if (refused := window.recent("refused")) >= EVENTS_MIN:
         overview.warnings.append(
             f"New sessions were refused {counted(refused, 'time')} in the last half minute, "
@@ -393,11 +393,15 @@ def _of_hosts(overview: Overview, shards: int, nodes: Sequence[NodeConfig]) -> I
         yield f"Parked sessions: {parked:,}. See `stoker list --state parked`."
 
 
-def _of_failures(overview: Overview, window: Window) -> Iterator[str]:
-    """A few failures are an app's own business."""
+def _of_failures(overview: Overview, window: Window, stats: ClusterStats) -> Iterator[str]:
+    """A few failures are an app's own business. A run of them must not hide among earlier
+    successes. The recent counts include sessions that have been deleted."""
+    ends = sorted(each for host in stats.hosts for each in host.latest_ends)[-LATEST_ENDS:]
+    latest = (count := sum(has_failed for _, has_failed in ends)), len(ends) - count
     kept = overview.sessions.get("failed", 0), overview.sessions.get("done", 0)
     recent = window.recent("sessions_failed"), window.recent("sessions_done")
-    for (failed, done), which in (recent, "have just ended"), (kept, "have ended and are kept"):
+    views = (latest, "ended last"), (recent, "have just ended"), (kept, "have ended and are kept")
+    for (failed, done), which in views:
         if failed > FAILED_SHARE_MAX * (failed + done):
             yield (
                 f"{failed:,} of the {failed + done:,} sessions that {which} failed. "

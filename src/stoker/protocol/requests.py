@@ -382,6 +382,9 @@ class SessionList(Struct, tag=True, tag_field="type"):
     """The shards that answered that they are damaged. None of their sessions is listed."""
 
 
+LATEST_ENDS = 50
+
+
 class HostStats(Struct):
     """One host's gauges and counters. The counters start at 0 with the process."""
 
@@ -405,6 +408,8 @@ class HostStats(Struct):
     recent: dict[str, int] = {}
     """How much each of the counters has grown in about the last half minute."""
     cell: int = 0
+    latest_ends: list[tuple[float, bool]] = []
+    """Of its last `LATEST_ENDS` sessions that finished or failed: when, and whether it failed."""
 
 
 class InstanceStats(Struct):
