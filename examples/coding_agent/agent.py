@@ -124,7 +124,7 @@ async def take_turn(repo: Repo, chat: stoker.Chat) -> str:
 
 
 async def respond(request: str, repo: Repo, chat: stoker.Chat) -> None:
-    """The planner works in a copy of the chat, so that a stopped turn leaves no half of itself."""
+    """The planner works in a copy of the chat, so later turns see only requests and answers."""
     chat.add(request)
     try:
         with stoker.label("planner"):
@@ -136,17 +136,20 @@ async def respond(request: str, repo: Repo, chat: stoker.Chat) -> None:
 
 
 @app.agent
-async def assistant(request: str) -> None:
-    """Any message stops the current work. Unless it is STOP, it is also the next request."""
-    repo, chat = Repo(), coder.chat(system=PLANNER)
-    await repo.clone()
-    while True:
-        message = stoker.receive(str)
-        if request != STOP:
-            async with asyncio.TaskGroup() as group:
-                turn = group.create_task(respond(request, repo, chat))
-                await asyncio.wait([turn, message], return_when=asyncio.FIRST_COMPLETED)
-                turn.cancel()
-            if turn.cancelled():
-                stoker.emit({"stopped": (await repo.run("git status --short")).text})
-        request = await message
+async def assistant(
+    request: str = "", repo: Repo | None = None, chat: stoker.Chat | None = None
+) -> None:
+    """One turn. Any message stops its work, and unless that is STOP it is the next request."""
+    if repo is None or chat is None:
+        repo, chat = Repo(), coder.chat(system=PLANNER)
+        await repo.clone()
+    request = request or await stoker.receive(str)
+    message = stoker.receive(str)
+    if request != STOP:
+        async with asyncio.TaskGroup() as group:
+            turn = group.create_task(respond(request, repo, chat))
+            await asyncio.wait([turn, message], return_when=asyncio.FIRST_COMPLETED)
+            turn.cancel()
+        if turn.cancelled():
+            stoker.emit({"stopped": (await repo.run("git status --short")).text})
+    stoker.restart("" if message.cancel() else message.result(), repo, chat)

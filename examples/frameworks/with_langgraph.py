@@ -4,6 +4,7 @@ stoker dev examples/frameworks/with_langgraph.py
 stoker start answer question="Where is order A1?" --follow --tokens
 """
 
+from langchain_core.messages import convert_to_openai_messages
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, tools_condition
 
@@ -36,3 +37,12 @@ desk = builder.add_edge("tools", "think").compile()
 @durable
 async def answer(question: str) -> str:
     return (await desk.ainvoke({"messages": [question]}))["messages"][-1].content
+
+
+@app.agent
+@durable
+async def talk(history: list[dict] | None = None) -> None:
+    """A conversation restarts after each turn, so that no replay runs an earlier one."""
+    state = await desk.ainvoke({"messages": [*(history or ()), await stoker.receive(str)]})
+    stoker.emit(state["messages"][-1].content)
+    stoker.restart(convert_to_openai_messages(state["messages"]))

@@ -27,3 +27,13 @@ triage = Agent("triage", instructions="Hand each question on.", model=chat, hand
 @durable
 async def answer(question: str) -> str:
     return (await Runner.run(triage, question)).final_output
+
+
+@app.agent
+@durable
+async def talk(history: list[dict] | None = None) -> None:
+    """A conversation restarts after each turn, so that no replay runs an earlier one."""
+    question = {"role": "user", "content": await stoker.receive(str)}
+    result = await Runner.run(triage, [*(history or ()), question])
+    stoker.emit(result.final_output)
+    stoker.restart(result.to_input_list())

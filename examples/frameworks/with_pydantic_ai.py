@@ -5,10 +5,10 @@ stoker start answer question="Where is order A1?" --follow --tokens
 """
 
 from pydantic import BaseModel
-from pydantic_ai import Agent, NativeOutput
+from pydantic_ai import Agent, ModelMessagesTypeAdapter, NativeOutput
 
 import stoker
-from stoker.integrations.pydantic_ai import durable, model, tool
+from stoker.integrations.pydantic_ai import dump_messages, durable, model, tool
 
 app = stoker.App("help-desk")
 
@@ -31,3 +31,13 @@ desk = Agent(model(app.model("chat")), tools=[tool(order_status)], output_type=N
 @durable
 async def answer(question: str) -> Answer:
     return (await desk.run(question)).output
+
+
+@app.agent
+@durable
+async def talk(history: str = "[]") -> None:
+    """A conversation restarts after each turn, so that no replay runs an earlier one."""
+    earlier = ModelMessagesTypeAdapter.validate_json(history)
+    result = await desk.run(await stoker.receive(str), message_history=earlier)
+    stoker.emit(result.output)
+    stoker.restart(dump_messages(result.all_messages()))

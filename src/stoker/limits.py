@@ -5,6 +5,10 @@ MIB = 1 << 20
 VALUE_BYTES_MAX = 16 * MIB
 """One encoded argument list, result, message, event or state snapshot."""
 CHAT_BYTES_MAX = 32 * MIB
+PASSED_CHATS_BYTES_MAX = 64 * MIB
+"""The limit on all the chats among one agent's arguments."""
+RESTART_BYTES_MAX = 48 * MIB
+"""The limit on a restart's other arguments, which may hold a framework's history."""
 SESSION_BYTES_MAX = 256 * MIB
 """A session's live journals, events and unread messages together. A full session has as much again
 in reserve, to read files, emit and restart."""

@@ -120,6 +120,39 @@ async def historian(swallow: bool) -> list[str]:
         raise
 
 
+NAMED = app.prompt("named", "number {n}")
+
+
+@app.agent
+async def taker(one: stoker.Chat, other: stoker.Chat) -> None: ...
+
+
+@app.agent
+async def forker(seed: int, first: stoker.Chat | None = None) -> None:
+    """Copies, passes, cuts and drops chats at random, with and without calls under way."""
+    rng, chats, calls = stoker.random(), [first or model.chat("system")], []
+    rng.seed(seed)
+    for n in range(60):
+        chat = rng.choice(chats)
+        match rng.randrange(9):
+            case 0:
+                chat.add(NAMED.format(n=n), "x" * rng.choice([1, 200_000]))
+            case 1:
+                chats.append(chat.copy())
+            case 2:
+                chat.truncate(rng.randrange(1, 8))
+            case 3 | 4:
+                calls.append(taker(chat, rng.choice(chats).copy()))
+            case 5 | 6:
+                calls.append(chat.ask(f"ask {n}"))
+            case 7 if len(chats) > 1:
+                chats.remove(chat)
+            case _:
+                await asyncio.gather(echo(), *calls[-2:], return_exceptions=True)
+    await asyncio.gather(*calls, return_exceptions=True)
+    stoker.restart(seed, chats[-1])
+
+
 @app.agent
 async def hoarder() -> int:
     chat = model.chat("x" * 500)

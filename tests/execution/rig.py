@@ -35,10 +35,10 @@ class Core:
         self._changed.set()
         self.then(event)
 
-    def start(self, name, journal=(), tenant="a", uid=None, rules=LOOP_RULES, **args):
+    def start(self, name, journal=(), tenant="a", uid=None, rules=LOOP_RULES, chats=(), **args):
         uid = uid or f"u{next(self._numbers)}"
         start = RunStart(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0, 0, rules)
-        task = AgentTask(start, self.version)
+        task = AgentTask(start._replace(chats=chats), self.version)
         self._due[task] = 1 + len(journal)
         self.executor.start(StartAgent(task, list(journal), bool(journal)))
         return task

@@ -25,6 +25,7 @@ from stoker.workflow.calls import Blocking, CallKind, RunStart, Unconfirmed
 from stoker.workflow.replay import watchdog
 from tests.execution import agents
 from tests.execution.rig import running
+from tests.workflow.driver import given
 
 SPEC = WorkerSpec((agents.__name__,))
 ROWS = [[1]] * 200_000
@@ -247,6 +248,48 @@ async def test_chats_and_objects_are_the_same_wherever_a_run_moves(core, name):
         kill_at = len(expected) * 3 // 4 if seed % 4 == 0 else None
         assert await converse(core, seed, name, 1 + seed * 4, kill_at) == expected, seed
     assert core.counters["agents_moved"] >= 16 and core.counters["agent_workers_lost"] >= 4
+
+
+async def fork_twice(core, seed, move_at=None):
+    """The text of every chat that a run and its successor have sent or passed on."""
+    rng, seen, args, chats = Random(seed), [], {"seed": seed}, ()
+
+    def text(chat):
+        transcript = chat.transcript
+        assert transcript.digests == Transcript(transcript.messages).digests
+        return transcript.digests[-1], [*(transcript.prompts or ())]
+
+    def on_event(event):
+        for call in event.calls:
+            unsettled.append(call)
+            passed = [text(each.state) for each in call.chats]
+            seen.append((call.fingerprint, call.chat and text(call.chat), passed))
+
+    for _ in range(2):
+        core.then, unsettled = on_event, []
+        task = core.start("forker", uid="u", chats=chats, **args)
+        while (ended := (await core.settled(task)).ended) is None:
+            if move_at and len(seen) % move_at == 0:
+                core.executor._runs[task]._move(WorkerKind.HEAVY)
+            call = unsettled.pop(rng.randrange(len(unsettled)))
+            if rng.random() < 0.15:
+                core.answer(task, call, Failure("Broken", "no"), OutcomeStatus.FAILED)
+            else:
+                core.answer(task, call, call.chat and {"role": "assistant", "content": "reply"})
+        seen.append([text(each.state) for each in ended.chats])
+        args, chats = msgspec.json.decode(ended.value), given(ended.chats)
+        core.stop(task)
+    return seen
+
+
+@pytest.mark.parametrize("keeps_text", [False, True])
+async def test_a_host_makes_copies_and_passed_chats_from_what_it_has(core, keeps_text):
+    core.executor.pool.chat_readers.update(["forker"] * keeps_text)
+    for seed in range(12):
+        async with running(agents.app) as plain:
+            expected = await fork_twice(plain, seed)
+        assert await fork_twice(core, seed, seed % 3 * 5) == expected, seed
+    assert ("forker" in core.executor.pool.chat_readers) == keeps_text
 
 
 async def test_a_worker_that_dies_inside_a_fan_out_repeats_and_loses_no_call(core):

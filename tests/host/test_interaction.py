@@ -287,8 +287,7 @@ def test_a_rehearsal_does_the_same(rehearse):
 @pytest.mark.parametrize(
     ("how", "words"),
     [
-        ("restart", "a restart ends this agent's Notes"),
-        *((how, "parameter annotated `Notes`") for how in ("emit", "tool", "agent")),
+        *((how, "parameter annotated `Notes`") for how in ("restart", "emit", "tool", "agent")),
         ("text", "must be a Notes"),
     ],
 )

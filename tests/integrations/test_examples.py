@@ -21,3 +21,13 @@ def test_an_example_answers_from_its_tool(rehearse, name):
     session = rehearse(app, "answer", {"question": "?"}, models={"chat": SCRIPTS[name]})
     assert "On its way" in str(session.result)
     assert session.requests[-1].text.startswith("Order A1 has left the warehouse")
+
+
+@pytest.mark.parametrize("name", [name for name in SCRIPTS if name != "mcp"])
+def test_an_example_holds_a_conversation(rehearse, name):
+    app, script = load_app(str(EXAMPLES / f"with_{name}.py")), SCRIPTS[name]
+    session = rehearse(app, "talk", models={"chat": [*script, script[-1]]})
+    for question in "first", "second":
+        session.send(question)
+    said = [each["content"] for each in session.requests[-1].messages if each["role"] == "user"]
+    assert said == ["first", "second"] and len(session.events) == 2

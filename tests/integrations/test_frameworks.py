@@ -6,12 +6,14 @@ import random
 import socket
 import sqlite3
 import subprocess
+from typing import Any
 
 import pytest
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 
 import stoker
 from stoker.testing import tool_call
+from stoker.workflow.encoding import values
 from tests.integrations.app import FRAMEWORKS, Sdk, Verdict, app
 
 pytestmark = pytest.mark.parametrize("kind", FRAMEWORKS)
@@ -52,6 +54,39 @@ def test_a_growing_history_is_one_chat_whose_replies_go_back_as_they_came(play, 
     assert session.result == ["first", "second", 1]
     first, second, third = (request.messages for request in session.requests)
     assert second[:3] == [*first, signed] and third[:4] == second
+
+
+def restarting(kind):
+    async def main(history: Any = None):
+        agent = kind(kind.model, [kind.look_up])
+        carried = chats_made()
+        agent.history = kind.load(history) if history else []
+        if (text := await stoker.receive(str)) == "forget":
+            stoker.restart()
+        stoker.emit([carried, text == "skip" or await agent.ask(text)])
+        stoker.restart(kind.dump(agent.history))
+
+    return main
+
+
+def test_a_restart_keeps_the_replies_of_a_history_that_it_carries(play, kind):
+    signed = calls("é") | {"reasoning_content": "hm"}
+    signed["tool_calls"][0] |= {"signature": "s"}
+    signed["tool_calls"][0]["function"]["arguments"] = '{ "topic":"\\u00e9" }'
+    session = play(kind, restarting(kind), [signed, 'the "first"\né', "second", "third"])
+    for text in "one", "skip", "two", "forget", "three":
+        session.send(text)
+    assert [carried for carried, _ in session.events] == [0, 1, 1, 0]
+    first, second, third, _ = (request.messages for request in session.requests)
+    assert second[:3] == [*first, signed] and third[:4] == second
+
+
+def test_a_history_may_be_larger_than_any_other_value(play, kind, monkeypatch):
+    monkeypatch.setattr(values, "VALUE_BYTES_MAX", 20_000)
+    session = play(kind, restarting(kind), lambda request: str(len(request.messages)))
+    for letter in "abcd":
+        session.send(letter * 9000)
+    assert [answer for _, answer in session.events] == ["2", "4", "6", "8"]
 
 
 def test_conversations_side_by_side_each_keep_a_chat(play, kind):

@@ -7,7 +7,7 @@ import msgspec
 import stoker
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, OutcomeStatus
 from stoker.protocol.outputs import split_output
-from stoker.workflow.calls import LOOP_RULES, RunStart
+from stoker.workflow.calls import LOOP_RULES, GivenChat, RunStart
 
 app = stoker.App("test")
 model = app.model("m")
@@ -30,6 +30,11 @@ class Box:
 
     async def put(self, value: object = None) -> object:
         return value
+
+
+def given(chats):
+    """Passed chats, as the run that they go to gets them."""
+    return tuple(GivenChat.of(each.key, each.state.transcript) for each in chats)
 
 
 class Driver:

@@ -7,7 +7,7 @@ import pytest
 import stoker
 from stoker.protocol.outcomes import Timing
 from stoker.workflow import chat_log
-from tests.workflow.driver import Driver, echo, model
+from tests.workflow.driver import Driver, echo, given, model
 
 
 @dataclass
@@ -113,9 +113,12 @@ def test_a_chat_passed_on_keeps_its_digests_and_options():
     first = Driver(main)
     transcript = first.out[0].chat.transcript
     first.say(0, "é")
-    second = Driver(main, first.run.ended.value, first_index=first.run.ended.next_index)
-    assert second.out[1].chat.transcript.starts_with(3, transcript.digests[-1])
-    assert second.args(1) == {"top_p": 0.5} and second.out[1].chat.number == 1
+    ended = first.run.ended
+    second = Driver(
+        main, ended.value, first_index=(n := ended.next_index), chats=given(ended.chats)
+    )
+    assert second.out[n].chat.transcript.starts_with(3, transcript.digests[-1])
+    assert second.args(n) == {"top_p": 0.5} and second.out[n].chat.number == n > 0
 
 
 def test_an_ask_never_goes_without_a_message_that_was_added():

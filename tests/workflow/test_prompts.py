@@ -7,8 +7,8 @@ import pytest
 
 import stoker
 from stoker.protocol.outcomes import OutcomeStatus
-from stoker.workflow.calls import CallKind, Parked
-from tests.workflow.driver import Driver, echo, model
+from stoker.workflow.calls import CallKind, Offer, Parked
+from tests.workflow.driver import Driver, echo, given, model
 
 
 def worded(suffix, **was):
@@ -127,9 +127,10 @@ def test_a_chat_that_is_passed_on_holds_names_and_not_words():
 
     old, new = (begin(parent, worded(suffix)).out[0] for suffix in ".!")
     assert (old.kind, old.fingerprint) == (CallKind.AGENT, new.fingerprint)
-    assert begin(body, worded("?"), args=old.args).prompt(0) == ["1.5?", "next"]
+    passed = {"args": old.args, "chats": given(old.chats)}
+    assert begin(body, worded("?"), **passed).prompt(0) == ["1.5?", "next"]
     with pytest.raises(Parked, match="the prompt 'form', but 'form' is not defined"):
-        begin(body, {}, args=old.args)
+        begin(body, {}, **passed)
 
 
 def test_elsewhere_a_prompt_is_ordinary_text():
@@ -205,12 +206,20 @@ def test_a_restart_fits_a_version_that_would_lose_none_of_its_arguments(old, val
 
     async def newer(state: new): ...
 
+    def takes(version):
+        offer, chats = Offer(version, {}), given(ended.chats)
+        run = driver.app.begin(
+            driver.run.origin._replace(args=ended.value, chats=chats, offer=offer)
+        )
+        run.start(False)
+        run.close()
+        return bool(run.ended and run.ended.upgrades)
+
     driver = Driver(main)
     stoker.App("test", "2", [driver.app]).agent(name="main")(newer)
     stoker.App("test", "3", [driver.app], upgrade_at_restart=False).agent(name="main")(main)
     stoker.App("test", "4", [driver.app])
     driver.answer(0)
-    assert (driver.run.ended.status, driver.run.ended.fits) == (
-        OutcomeStatus.RESTARTED,
-        ("2",) * fits,
-    )
+    ended = driver.run.ended
+    assert ended.status is OutcomeStatus.RESTARTED
+    assert [*map(takes, "234")] == [fits, False, False]

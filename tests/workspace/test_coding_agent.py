@@ -53,7 +53,7 @@ TASKS = {
         ("shell", {"command": f"cd docs; PORT=8000; {SERVER} &"}),
         ("shell", {"command": "touch half; echo building; sleep 600; touch whole"}),
     ],
-    "look": [("shell", {"command": "echo $PORT; ls; jobs -rp | wc -l"})],
+    "look": [("shell", {"command": "cd docs; echo $PORT; ls; jobs -rp | wc -l"})],
     "count": [("shell", {"command": "git log --oneline | wc -l; cat made/* | wc -l; ls docs"})],
 }
 TASKS["recount"] = [("shell", TASKS["count"][0][1] | {"allow_new_shell": True})]

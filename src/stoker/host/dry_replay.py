@@ -16,6 +16,7 @@ class DryReplay:
         """Why the session could not go on, if it was waiting."""
         self.chats: dict[tuple[str, ChatState], None] = {}
         """Those that have been sent to a model, each with its agent's path."""
+        self.upgrades = False
 
     async def run(self, runtime: Runtime, start: RunStart, history: History) -> list[Call]:
         """Replay one agent, and return its open calls of other agents."""
@@ -31,6 +32,7 @@ class DryReplay:
             if isinstance(event, AgentParked):
                 self.trouble = str(event.reason)
                 return over.set()
+            self.upgrades |= event.ended is not None and event.ended.upgrades
             if event.entry is not None:
                 children.pop(event.entry.index, None)
             children.update(
@@ -40,7 +42,8 @@ class DryReplay:
             if not (events_left := events_left - (not event.more)):
                 over.set()
 
-        task = DryRun(start, history.opened.version, hear)
+        version = upgrades.version_to_run(history, start.offer, runtime.state.versions)
+        task = DryRun(start, version, hear)
         runtime.executor.start(StartAgent(task, journal, replaying=True))
         try:
             await over.wait()
@@ -54,6 +57,12 @@ async def replay_dry(
 ) -> DryReplay:
     trial = upgrades.trial_of(history, runtime.state.code, True) if is_waiting else None
     replay, starts = DryReplay(), [history.first_start(id_in(key))._replace(trial=trial)]
+    if offer := is_waiting and upgrades.offer_for(history, runtime.state.offered_version(history)):
+        await replay.run(runtime, history.current_start(starts[0]._replace(offer=offer)), history)
+        if not replay.upgrades:
+            return replay
+        history = upgrades.as_upgraded(history, offer.version)
+        starts = [starts[0]._replace(trial=upgrades.trial_of(history, runtime.state.code, False))]
     replay.trouble = upgrades.why_unknown(history, runtime.state.versions)
     while starts and not replay.trouble:
         start = history.current_start(starts.pop(0))

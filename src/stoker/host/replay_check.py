@@ -11,6 +11,20 @@ from stoker.workflow.replay.run import WorkflowRun
 from stoker.workflow.rules import following
 
 
+def moves_on(key: str, history: History, was_at_rest: bool, apps: Mapping[str, App]) -> bool:
+    """Whether it takes the first of `apps` as it wakes. Raises `Parked` if it must, and cannot."""
+    offer = upgrades.offer_for(history, next(iter(apps)))
+    if offer is None or not upgrades.has_stood(history, was_at_rest):
+        return False
+    start = history.current_start(history.first_start(id_in(key)))._replace(offer=offer)
+    run = apps[upgrades.version_to_run(history, offer, apps)].begin(start)
+    try:
+        run.start(True)
+        return run.ended is not None and run.ended.upgrades
+    finally:
+        run.close()
+
+
 def why_parks(
     key: str, history: History, was_at_rest: bool, apps: Mapping[str, App], code: str
 ) -> str:
@@ -19,6 +33,12 @@ def why_parks(
     Agents' code runs in this process. No tool, method or model is called."""
     if history.halted and not upgrades.halt_has_lapsed(history, code):
         return f"it is parked already: {history.halted}"
+    try:
+        if moves_on(key, history, was_at_rest, apps):
+            history = upgrades.as_upgraded(history, next(iter(apps)))
+            was_at_rest = False
+    except Parked as parked:
+        return str(parked)
     if reason := upgrades.why_unknown(history, apps):
         return reason
     app, trial = apps[history.opened.version], upgrades.trial_of(history, code, was_at_rest)
@@ -70,7 +90,7 @@ class _Replay:
     def open_snapshots(self, app: App, history: History) -> None:
         """Raises `Parked` if the next call of one of its objects would."""
         for held in self._run.objects if self._run.ended is None else ():
-            lent = history.loan((self._start.agent, held.number)).saved
+            lent = history.loan(held.lent or (self._start.agent, held.number)).saved
             if (state := (lent or held).state) is not None:
                 with following(self._start.loop_rules):
                     if reason := app.routines[held.method].why_parked(state):

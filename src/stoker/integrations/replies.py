@@ -45,9 +45,9 @@ class Replies:
     def __init__(self) -> None:
         self._sent: dict[Hashable, list[_Sent]] = {}
 
-    def add(self, history: Sequence[Fields], reply: Fields) -> None:
+    def add(self, history: Sequence[Fields], place: int, reply: Fields) -> None:
         sent = _Sent(reply, gist(reply))
-        for address in _addresses(reply, history, len(history)):
+        for address in _addresses(reply, history, place):
             self._sent.setdefault(address, []).append(sent)
 
     def restore(self, history: Sequence[Fields], keeps_reasoning: bool) -> list[Fields]:

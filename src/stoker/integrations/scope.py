@@ -13,12 +13,21 @@ from stoker.integrations.guard import guarded
 from stoker.workflow.app import HEAVY_MARK
 from stoker.workflow.chats import Model
 from stoker.workflow.replay.loop import IO_GUARD
-from stoker.workflow.replay.run import current
+from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.replay.seeding import Seeding
+from stoker.workflow.rules import CARRYING_RULES
 
 F = TypeVar("F", bound=Callable[..., Coroutine[Any, Any, Any]])
 
 _CONVERSATIONS = ContextVar[Conversations | None]("stoker.conversations", default=None)
+
+
+def _conversations_of(run: WorkflowRun) -> Conversations:
+    if run.rules < CARRYING_RULES:
+        return Conversations()
+    if not isinstance(run.companion, Conversations):
+        run.companion = Conversations(run.conversations)
+    return run.companion
 
 
 def make_durable(function: F, settings: Callable[[], AbstractContextManager[Any]]) -> F:
@@ -30,7 +39,7 @@ def make_durable(function: F, settings: Callable[[], AbstractContextManager[Any]
     async def durably(*args: Any, **kwargs: Any) -> Any:
         run = current("a @durable function")
         run.seeding = run.seeding or Seeding(run.ids.getrandbits(128))
-        token = _CONVERSATIONS.set(_CONVERSATIONS.get() or Conversations())
+        token = _CONVERSATIONS.set(_CONVERSATIONS.get() or _conversations_of(run))
         try:
             with settings(), guarded(run):
                 return await function(*args, **kwargs)

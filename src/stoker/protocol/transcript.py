@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 from array import array
-from collections.abc import Iterable
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import accumulate
 
 from xxhash import xxh3_64_intdigest
 
 _OPENING_MESSAGES = 3
+_PLACE_BYTES = 4
 _WORTH_SHARING = range(1 << 10, 1 << 17)
 
 
@@ -27,12 +29,14 @@ class Transcript:
     placed says nothing of the other.
     """
 
-    __slots__ = ("digests", "messages", "sizes")
+    __slots__ = ("digests", "messages", "prompts", "sizes")
 
     def __init__(self, messages: Iterable[bytes] = (), seed: int = 0) -> None:
         self.messages: list[bytes] = []
         self.digests = array("Q", [seed])  # A list would take five times the memory.
         self.sizes = array("Q", [0])
+        self.prompts: list[bytes] | None = None
+        """For each message that is a named prompt: its place, and then its name and values."""
         for message in messages:
             self.append(message)
 
@@ -58,10 +62,35 @@ class Transcript:
     def starts_with(self, count: int, digest: int) -> bool:
         return count < len(self.digests) and self.digests[count] == digest
 
+    def shared_with(self, other: Transcript) -> int:
+        return shared_count(self.digests, other.digests)
+
+    def note_prompt(self, packed: bytes) -> None:
+        """The next message is a named prompt."""
+        self.prompts = self.prompts or []
+        self.prompts.append(len(self.messages).to_bytes(_PLACE_BYTES) + packed)
+
+    def each_prompt(self) -> Iterator[tuple[int, bytes]]:
+        for each in self.prompts or ():
+            yield int.from_bytes(each[:_PLACE_BYTES]), each[_PLACE_BYTES:]
+
+    def prompts_between(self, start: int, end: int) -> list[bytes]:
+        prompts = self.prompts or []
+        first, last = (bisect_left(prompts, at.to_bytes(_PLACE_BYTES)) for at in (start, end))
+        return prompts[first:last]
+
     def prefix(self, count: int) -> Transcript:
         """A copy of the first `count` messages."""
         copy = Transcript()
         copy.messages = self.messages[:count]
         copy.digests = self.digests[: count + 1]
         copy.sizes = self.sizes[: count + 1]
+        if self.prompts:
+            copy.prompts = self.prompts_between(0, len(copy.messages))
         return copy
+
+
+def shared_count(digests: array[int], others: array[int]) -> int:
+    """How many messages two chats with these digests both begin with."""
+    counts = range(1, min(len(digests), len(others)))
+    return bisect_left(counts, True, key=lambda count: digests[count] != others[count])

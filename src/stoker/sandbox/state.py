@@ -28,6 +28,8 @@ class _Object:
     saved_last: bool = False
     version: str = ""
     """The version of the copy in memory. Empty from the start of a call until it succeeds."""
+    app_version: str = ""
+    """That of the class which made the copy."""
     kept: SandboxJob | None = None
     """The last call, if what it did stays although it may not have counted."""
     job: SandboxJob | None = None
@@ -431,6 +433,8 @@ class SandboxState:
             return
         target = _target(job)
         kept, held.kept = held.kept, None
+        if held.app_version != job.invoke.version:  # Its old class would serve the new methods.
+            kept, held.version, held.app_version = None, "", job.invoke.version
         if kept and _goes_on_from(kept, target):
             job.prepare = Prepare.REUSE
         elif not target.state_version:

@@ -44,7 +44,7 @@ from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.testing.sharing import ToolsGlobals, refuse_open_connections
 from stoker.workflow.app import App
-from stoker.workflow.calls import Call, CallKind, Parked, RunEnded, RunStart
+from stoker.workflow.calls import Call, CallKind, GivenChat, Parked, RunEnded, RunStart
 from stoker.workflow.decisions import add_decision
 from stoker.workflow.objects.guard import stepwise
 from stoker.workflow.objects.lifecycle import forget_classes
@@ -155,9 +155,7 @@ class RehearsedAgent:
     def _dispatch(self, call: Call) -> None:
         host, key = self._host, f"{self._start.agent}.{call.index}"
         if call.kind is CallKind.AGENT:
-            start = self._start._replace(
-                agent=key, name=call.name, args=call.args, at=call.at, first_index=0
-            )
+            start = self._start.of_child(call)
 
             def on_end(ended: RunEnded) -> None:
                 host.soon(self.commit, call.index, Result(ended.status, ended.value, Timing()))
@@ -206,14 +204,15 @@ class RehearsedAgent:
             yield from self.children[index].waits() if index in self.children else [call.kind]
 
     def _finish(self, ended: RunEnded) -> None:
-        self._host.objects.end(self._start.agent)
+        self._host.objects.end(self._start.agent, ended.objects)
         if ended.status is not OutcomeStatus.RESTARTED:
             self.ended = ended
             self._on_end(ended)
             return
         self._host.count_entry()
+        chats = tuple(GivenChat.of(each.key, each.state.transcript) for each in ended.chats)
         self._start = self._start._replace(
-            args=ended.value, at=self._host.wall(), first_index=ended.next_index
+            args=ended.value, at=self._host.wall(), first_index=ended.next_index, chats=chats
         )
         self._journal, self._decided, self.run = [], {}, self._host.app.begin(self._start)
         self._host.soon(self.begin)

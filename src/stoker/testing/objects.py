@@ -130,9 +130,10 @@ class Objects:
             own.files.remove_now()
         return result
 
-    def end(self, agent: str | None = None) -> None:
-        """The objects that an agent has made, or all."""
-        for name in [it for it in self._objects if agent in (None, it.rpartition("#")[0])]:
+    def end(self, agent: str | None = None, carried: Collection[int] = ()) -> None:
+        """The objects that an agent has made and does not carry through a restart, or all."""
+        made = (it for it in self._objects if agent in (None, it.rpartition("#")[0]))
+        for name in [it for it in made if int(it.rpartition("#")[2]) not in carried]:
             (own := self._objects.pop(name)).kill_programs()
             if own.files:
                 own.files.remove_now()

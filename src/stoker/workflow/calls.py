@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
@@ -20,6 +21,8 @@ KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
 """The rules that this release can replay."""
 UNREAD = "$unread"
 """A key beside a restart's arguments. It holds committed messages that nobody read."""
+CONVERSATIONS = "$conversations"
+"""A key beside a restart's arguments. It names the chats that a framework's history continues."""
 HAS_FALLBACK = "$has_fallback"
 """An option by which an integration sets `Call.has_fallback`. It is no part of the request."""
 OUTAGES = ("BrokenStream", "EngineDown", "EngineError", "Overloaded", "Timeout", "Unauthorized")
@@ -68,6 +71,51 @@ class ObjectState:
     """The host's to write: the binding under which `state` was made."""
     method: str = ""
     """The full name of any one of its methods, by which to find its class."""
+    lent: tuple[str, int] | None = None
+    """As in `Call`, if it came as an argument."""
+
+
+class PassedChat(Struct):
+    """A chat that an agent's arguments name by this key. It never changes."""
+
+    key: str
+    state: ChatState
+
+
+class GivenChat(Struct, array_like=True, frozen=True):
+    """The same, as the run that has those arguments gets it. The rest is as in `Transcript`."""
+
+    key: str
+    digests: bytes
+    sizes: bytes
+    prompts: list[bytes]
+    messages: list[bytes] | None
+    """A worker gets these only if its agent reads its chats."""
+
+    @classmethod
+    def of(cls, key: str, transcript: Transcript) -> GivenChat:
+        digests, sizes = bytes(transcript.digests), bytes(transcript.sizes)
+        return cls(key, digests, sizes, transcript.prompts or [], transcript.messages)
+
+    def transcript(self) -> Transcript:
+        """A new one, which may be added to."""
+        made = Transcript()
+        made.digests, made.sizes = array("Q", self.digests), array("Q", self.sizes)
+        made.messages = [*self.messages] if self.messages else [b""] * (len(made.sizes) - 1)
+        made.prompts = [*self.prompts]
+        return made
+
+
+class Fork(NamedTuple):
+    """A chat begins with the first `base` messages of another, which its host has already."""
+
+    state: ChatState
+    source: int
+    """That one's number. Those of `RunStart.chats` count down from -1."""
+    base: int
+    digest: int
+    behind: ChatState | None
+    """The other chat, if its host lacks some of its messages."""
 
 
 class Call(Struct, array_like=True, eq=False, gc=False):
@@ -100,6 +148,8 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """Its object keeps what a failed call did, so a retry or a save follows a failure."""
     has_fallback: bool = False
     """Another model can answer instead, so it does not wait long for a server."""
+    chats: tuple[PassedChat, ...] = ()
+    """For an agent: those that its arguments name."""
 
 
 class Trial(NamedTuple):
@@ -119,6 +169,14 @@ class Trial(NamedTuple):
     that it has made itself, which say nothing of the earlier run."""
     waited_at: int = -1
     """A step of this turn after which it had neither returned nor any work under way."""
+
+
+class Offer(NamedTuple):
+    """A run that has done nothing since its restart may move to this version of the app."""
+
+    version: str
+    snapshots: dict[int, bytes]
+    """Those of the objects that the restart carried, by number."""
 
 
 class RunStart(NamedTuple):
@@ -145,6 +203,15 @@ class RunStart(NamedTuple):
     trial: Trial | None = None
     parks: tuple[tuple[float, float], ...] = ()
     """When its session was parked, from and until. Its timeouts do not count that time."""
+    chats: tuple[GivenChat, ...] = ()
+    offer: Offer | None = None
+
+    def of_child(self, call: Call) -> RunStart:
+        chats = tuple(GivenChat.of(each.key, each.state.transcript) for each in call.chats)
+        return self._replace(
+            agent=f"{self.agent}.{call.index}", name=call.name, args=call.args, at=call.at,
+            first_index=0, chats=chats, offer=None,
+        )  # fmt: skip
 
 
 class RunEnded(NamedTuple):
@@ -152,8 +219,15 @@ class RunEnded(NamedTuple):
     value: bytes
     next_index: int
     """Above every number that a call, chat or object of this run has."""
-    fits: tuple[str, ...] = ()
-    """If the first agent restarted: the newer versions of the app that take its arguments."""
+    upgrades: bool = False
+    """It has taken its `Offer`, and has run none of the agent's code."""
+    objects: tuple[int, ...] = ()
+    """The numbers of its own objects that its restart carries."""
+    chats: tuple[PassedChat, ...] = ()
+
+    @property
+    def size(self) -> int:
+        return len(self.value) + sum(each.state.transcript.sizes[-1] for each in self.chats)
 
 
 class Parked(Exception):
@@ -203,6 +277,8 @@ class AgentRun(Protocol):
     """The messages that it has been given and has not read. A restart hands them on."""
     decided: tuple[int, bytes] | None
     """The last step's number and decision, if the host must store one ahead of the step's calls."""
+    forks: list[Fork] | None
+    """A host that keeps its own copies of the run's chats sets this, and drains it."""
 
     def start(self, replaying: bool) -> None:
         """Run until it waits. Raises `Parked`."""

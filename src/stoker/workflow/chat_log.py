@@ -75,6 +75,10 @@ class ChatLog:
             cast(WorkflowRun, asyncio.get_running_loop()).abandon_step(MessagesDropped())
         return transcript
 
+    def give_to_a_framework(self) -> None:
+        """A framework counts the messages itself, so none may be filled in."""
+        self.is_a_frameworks, self.pairs_calls = True, False
+
     def mark_read(self) -> None:
         while self.unread:
             mark_read(self.unread.pop())
@@ -129,6 +133,7 @@ class ChatLog:
         transcript, mark = self.state.transcript, message
         if type(message) is NamedMessage:
             self.named[len(transcript)], self.marks = message, self.marks or transcript.digests[:]
+            transcript.note_prompt(msgspec.json.encode(message.packed()))
             mark, message = message.mark, bytes(message)
         if self.marks:
             self.marks.append(xxh3_64_intdigest(mark, self.marks[-1]))
@@ -144,6 +149,12 @@ class ChatLog:
         if other.marks:
             self.marks = other.marks[: count + 1]
             self.named = {at: each for at, each in other.named.items() if at < count}
+
+    def note_fork(self, copy: ChatState, run: WorkflowRun) -> None:
+        """`copy` has just been given its messages. The host need not be sent those again."""
+        base = min(self.shared.home_count, self.state.home_count, self.count)
+        is_behind = base < self.count and self.state is self.shared
+        run.note_fork(copy, self.shared.number, base, self.shared if is_behind else None)
 
     def keep(self, count: int) -> None:
         self.begin_as(self, count)

@@ -18,13 +18,16 @@ from stoker.errors import BadRequest, ConfigError, StokerError
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import HAS_FALLBACK, Call, CallKind, ChatState, MessagesDropped, Parked
+from stoker.workflow import chat_passing
+from stoker.workflow.calls import HAS_FALLBACK, Call, CallKind, ChatState, MessagesDropped
 from stoker.workflow.chat_log import ChatLog
+from stoker.workflow.chat_passing import Packed
 from stoker.workflow.encoding import union_orders
 from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for
 from stoker.workflow.encoding.holes import outcome
+from stoker.workflow.encoding.purposes import PURPOSE
 from stoker.workflow.encoding.time_formats import with_time_formats
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
@@ -39,7 +42,7 @@ from stoker.workflow.messages import (
     system_message,
 )
 from stoker.workflow.model_options import EncodedOptions, encode_options
-from stoker.workflow.prompts import NamedMessage, Prompt, renamed
+from stoker.workflow.prompts import NamedMessage, Prompt
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.rewording import readings
@@ -51,16 +54,6 @@ T = TypeVar("T")
 class _Said(Struct):
     content: Any = None
     refusal: Any = None
-
-
-class _Packed(Struct):
-    """A chat on its way to another agent. Its messages stay text, so their digests hold.
-    Prompts go by their names."""
-
-    pool: str
-    limits: Limits
-    options: dict[str, Any]
-    messages: list[str | dict[str, Any]]
 
 
 _MISCOUNT_TOKENS = 8
@@ -267,65 +260,27 @@ def _add(log: ChatLog, drafts: list[Draft], given: list[Future[Any]], values: li
     log.unread += (each for each in given if each._holds_unread())
 
 
-def _pack(model: Model, log: ChatLog, run: WorkflowRun) -> bytes:
-    messages: list[Any] = [message.decode() for message in log.read().messages]
-    for at, named in log.named.items():
-        messages[at] = named.packed()
-    if not is_checked():
-        return msgspec.json.encode(
-            _Packed(model.pool, _stored(model._limits), model._options, messages)
-        )
-    options = msgspec.json.decode(model._request()[0])
-    data = msgspec.json.encode(_Packed(model.pool, _stored(model._limits), options, messages))
-    read = partial(checked_codec(Chat).decode, data, "a chat", sealed=True)
-    return outcome(data, read, mutable=False)
-
-
-def _pack_for_copy(copy: ChatLog, model: Model, log: ChatLog, run: WorkflowRun, _: Any) -> bytes:
-    copy.unread += log.unread
-    return _pack(model, log, run)
-
-
-def _pack_for_agent(model: Model, log: ChatLog, run: WorkflowRun, _: Any) -> bytes:
+def _pack(model: Model, log: ChatLog, run: WorkflowRun, refers: bool, _: Any = None) -> bytes:
     log.mark_read()
-    return _pack(model, log, run)
+    options = msgspec.json.decode(model._request()[0]) if is_checked() else model._options
+    packed, passed = Packed(model.pool, _stored(model._limits), options, []), None
+    if refers:
+        packed.reference, passed = chat_passing.by_reference(log, run)
+    else:
+        packed.messages = chat_passing.by_value(log)
+    data = msgspec.json.encode(packed)
+    if not is_checked():
+        return data
+    made = outcome(data, partial(checked_codec(Chat).decode, data, "a chat", sealed=True), False)
+    made.chat = passed
+    return made
 
 
-def _unpack(log: ChatLog, run: WorkflowRun, values: list[bytes]) -> None:
-    log.source = None
-    _refill(log, run, msgspec.json.decode(values[0], type=_Packed))
-
-
-def _refill(log: ChatLog, run: WorkflowRun, packed: _Packed, is_stored: bool = False) -> None:
-    """If it `is_stored`, other code may have packed it."""
-    is_stored &= run.rules >= EXACT_RULES
-    messages: list[bytes] = []
-    for each in packed.messages:
-        if isinstance(each, str):
-            plain = each.encode()
-            messages.append(renamed(plain, run.app.prompts) if is_stored else plain)
-            continue
-        try:
-            messages.append(message := NamedMessage.unpack(each, run.app.prompts))
-            if is_stored:
-                _require_no_new_field(run, message.fields["content"])
-        except KeyError as missing:
-            what = f"{run.origin.name} was passed a chat with the prompt {each['content'][0]!r}"
-            fix = "Keep a prompt, and give it no new field, while stored chats hold it"
-            run.abandon_step(Parked(f"{what}, but {missing} is not defined. {fix}"))
-    log.add(messages)
-
-
-def _require_no_new_field(run: WorkflowRun, prompt: Prompt) -> None:
-    """Raises `KeyError` for a field that a deploy has added, since the chat has no value for it."""
-    trial = run.origin.trial
-    is_new_code = trial and trial.is_new_code and run.pending.fed <= trial.entries
-    for field in sorted(prompt.fields):
-        known = run.decisions.consult().accepted
-        key = xxh3_64_intdigest(f"{prompt.use.name} {field}".encode())
-        if is_new_code and key not in known:
-            raise KeyError(field)
-        known[key] = 0
+def _hand_over(log: ChatLog, copy: ChatLog, run: WorkflowRun, _: Any = None) -> None:
+    copy.begin_as(log, log.count)
+    copy.unread += log.unread
+    copy.source = None
+    log.note_fork(copy.state, run)
 
 
 class _Addition:
@@ -523,16 +478,12 @@ class Chat(Owned):
         """A separate chat that begins as this one will be once its present calls have settled."""
         copy = Chat(self._model)
         if not self._call_queue and self._added is None and not self._needed_edits():
-            self._log.read()
-            copy._log.begin_as(self._log, self._log.count)
-            copy._log.unread += self._log.unread
+            _hand_over(self._log, copy._log, self._run)
             return copy
         if exact := self._run.rules >= EXACT_RULES:
             copy._log.source = self._log
-        packed = self._edit(
-            partial(_pack_for_copy, copy._log, self._model, self._log, self._run), []
-        )
-        copy._added = copy._edit(partial(_unpack, copy._log, self._run), [packed])
+        handed = self._edit(partial(_hand_over, self._log, copy._log, self._run), [])
+        copy._added = copy._edit(lambda _: None, [handed])
         copy._additions = [each for each in self._additions if each.matters()]
         if exact:
             copy._additions = [
@@ -551,15 +502,21 @@ class Chat(Owned):
         except KeyError:
             return False
 
+    def _refer(self) -> bytes:
+        """Its calls must have settled."""
+        return _pack(self._model, self._log, self._run, refers=True)
+
     def _as_argument(self) -> Future[Any]:
-        pack = partial(_pack_for_agent, self._model, self._log, self._run)
+        pack = partial(_pack, self._model, self._log, self._run, PURPOSE.get() is not None)
         return self._edit(pack, self._needed_edits())
 
     @classmethod
-    def _from_plain(cls, plain: Any) -> Chat:
-        packed = msgspec.convert(plain, _Packed)
+    def _from_plain(cls, plain: Any, is_a_frameworks: bool = False) -> Chat:
+        packed = msgspec.convert(plain, Packed)
         if not isinstance(asyncio._get_running_loop(), WorkflowRun):
             raise TypeError("a chat can be passed only from one agent to another")
         chat = Chat(Model(packed.pool, packed.limits, packed.options))
-        _refill(chat._log, chat._run, packed, is_stored=True)
+        if is_a_frameworks:
+            chat._log.give_to_a_framework()
+        chat_passing.fill(chat._log, chat._run, packed)
         return chat

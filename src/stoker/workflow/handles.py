@@ -20,7 +20,8 @@ from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
 from stoker.workflow.calls import Call, CallKind, Parked, strayed
 from stoker.workflow.encoding.codecs import codec_for
-from stoker.workflow.encoding.holes import fill
+from stoker.workflow.encoding.holes import FutureJson, chats_among, fill
+from stoker.workflow.encoding.purposes import PURPOSE, Purpose, encoding_for
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
 from stoker.workflow.keeping import SAVE
@@ -80,7 +81,9 @@ class _Invocation(Work):
     def prepare(self, values: list[bytes]) -> None:
         call = self.call
         if values := values[: self.hole_count]:
-            call.args = fill(call.args, values, f"the argument list of {call.name}")
+            call.args = fill(call.args, values, what := f"the argument list of {call.name}")
+            if call.kind is CallKind.AGENT:
+                call.chats = chats_among(values, what)
         seed = 0
         if call.object is not None:
             seed = call.object.number + 1
@@ -118,7 +121,8 @@ class _Invocation(Work):
         if not self.owes_a_save or self.settled or not 0 <= self.started < run.pending.fed:
             return
         self.owes_a_save = False
-        if (target._is_lent or run.ending.status is None) and not run.pending.frozen:
+        outlives = target._is_lent or target._is_carried
+        if (outlives or run.ending.status is None) and not run.pending.frozen:
             with suppress(TooLarge):  # Then the next call that succeeds saves it.
                 target._start_save()
                 target._call_queue.insert(1, target._call_queue.pop())
@@ -142,8 +146,8 @@ class _Construction(Work):
 
 
 class _Loan(Work):
-    """Names an object for a child agent, once the calls that were made on it before have settled.
-    From then on the host orders its calls and keeps its state."""
+    """Names an object for a child agent or a restart, once the calls that were made on it before
+    have settled. From then on the host orders its calls and keeps its state."""
 
     __slots__ = ("target",)
     local = True
@@ -153,7 +157,10 @@ class _Loan(Work):
         self.target._is_lent = True
         for given in self.target._unread:
             mark_read(given)
-        return None, msgspec.json.encode((self.target._id, self.target._state.init_args.decode()))
+        id, init_args = self.target._id, self.target._state.init_args
+        data = FutureJson(msgspec.json.encode((id, init_args.decode())))
+        data.object, data.mutable = id, False
+        return None, data
 
 
 class _Handle(Generic[R]):
@@ -216,7 +223,8 @@ class Agent(_Handle[R]):
     def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
         if current("calling an agent").origin.agent.count(".") + 1 >= AGENT_DEPTH_MAX:
             raise TooLarge(f"agents can nest {AGENT_DEPTH_MAX} deep (AGENT_DEPTH_MAX)")
-        return self._start(args, kwargs, self._limits)
+        with encoding_for(Purpose.CHILD):
+            return self._start(args, kwargs, self._limits)
 
 
 class Tool(_Handle[R]):
@@ -274,6 +282,7 @@ class StatefulObject(Owned):
         "_built",
         "_call_queue",
         "_id",
+        "_is_carried",
         "_is_lent",
         "_methods",
         "_name",
@@ -295,6 +304,8 @@ class StatefulObject(Owned):
         self._state.method = f"{name}.{next(iter(methods), '')}"
         self._id, self._is_lent = (run.origin.agent, self._state.number), False
         """As in `Call.lent`."""
+        self._is_carried = False
+        """A restart has been given it, so it outlives this run."""
         self._call_queue: list[Work] = []
         self._built: Future[Any] | None = None
         self._unread = [each for each in holes if each._holds_unread()]
@@ -352,6 +363,7 @@ class _ObjectParameter(NamedTuple):
         built = [] if value._built is None else [value._built]
         loan = _Loan(Call(-1, CallKind.METHOD, self.name, b"", 0, 0.0), built, value._call_queue)
         loan.target = value
+        value._is_carried |= PURPOSE.get() is Purpose.RESTART
         holes.append(value._run.pending.submit(loan))
         return HOLE
 
@@ -360,12 +372,14 @@ class _ObjectParameter(NamedTuple):
             with suppress(BadRequest):
                 codec_for(NoneType).read_argument(data, what, checked=False)
                 return None
-        if not checked:
+        is_on_approval = getattr(asyncio._get_running_loop(), "is_on_approval", False)
+        if not (checked or is_on_approval):
             raise BadRequest(f"{what} is a stateful object, which only another agent can give")
         lent, init_args = msgspec.json.decode(data, type=tuple[tuple[str, int], str])
         held = StatefulObject(current(what), self.name, self.methods, init_args.encode(), [])
-        held._id, held._is_lent = lent, True
-        if held._run.rules >= EXACT_RULES:  # An object that is given twice still has one queue.
+        held._id, held._is_lent, held._state.lent = lent, True, lent
+        if held._run.rules >= EXACT_RULES and not is_on_approval:
+            # An object that is given twice still has one queue.
             return _BORROWED.setdefault((id(held._run), *lent), held)
         return held
 

@@ -15,10 +15,12 @@ from uuid import UUID
 from stoker.errors import BadRequest, StokerError
 from stoker.limits import NAME_CHARS_MAX
 from stoker.workflow.encoding.codecs import reader_for, to_event
+from stoker.workflow.encoding.purposes import Purpose, encoding_for
 from stoker.workflow.handles import StatefulObject
 from stoker.workflow.replay.emits import Emit, OpenQuestion
 from stoker.workflow.replay.futures import LABEL, Future
 from stoker.workflow.replay.run import current
+from stoker.workflow.rules import CARRYING_RULES
 
 T = TypeVar("T")
 
@@ -96,13 +98,17 @@ def label(name: str) -> Iterator[None]:
 
 
 def restart(*args: Any, **kwargs: Any) -> NoReturn:
-    """Once its calls have settled, run this agent afresh with new arguments and no history."""
+    """Once its calls have settled, run this agent afresh with new arguments and no journal.
+
+    The chats and the stateful objects among the arguments go on as they are. All others end."""
     run = current("stoker.restart()")
-    for given in (*args, *kwargs.values()):
+    for given in (*args, *kwargs.values()) if run.rules < CARRYING_RULES else ():
         if isinstance(given, StatefulObject) and given._id[0] == run.origin.agent:
             raise BadRequest(f"a restart ends this agent's {given._name}, so it cannot be passed")
     holes: list[Future[Any]] = []
-    run.restart(run.signature.encode(args, kwargs, holes), holes, _callers_line())
+    with encoding_for(Purpose.RESTART):
+        data = run.signature.encode(args, kwargs, holes)
+    run.restart(data, holes, _callers_line())
     raise asyncio.CancelledError
 
 

@@ -1,21 +1,81 @@
 """Whether a newer version of an app reads a restart's arguments as the older one wrote them."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Mapping, Sequence
 from enum import Enum
-from typing import Any
+from typing import Any, Protocol
 
+import msgspec
+
+from stoker.errors import StokerError
+from stoker.workflow.calls import Offer
 from stoker.workflow.chats import Chat
 from stoker.workflow.encoding.notes import parts_of
 from stoker.workflow.encoding.records import SEQUENCES, SETS, attributes_of, field_names
+from stoker.workflow.handles import Agent, StatefulObject
 from stoker.workflow.prompts import Prompt
+from stoker.workflow.rules import CONTRACT_RULES, current_rules, following
+from stoker.workflow.tooling import Routine
 
 
-def is_unchanged(old: Any, new: Any, prompts: Mapping[str, Prompt], pools: Container[str]) -> bool:
-    """Each version has its own classes, so fields and members are matched by their names.
-    `prompts` and `pools` are the newer version's."""
+class Version(Protocol):
+    @property
+    def agents(self) -> Mapping[str, Agent[Any]]: ...
+    @property
+    def routines(self) -> Mapping[str, Routine]: ...
+    @property
+    def prompts(self) -> Mapping[str, Prompt]: ...
+    @property
+    def pools(self) -> Sequence[str]: ...
+
+    def check_args(self, agent: str, args: bytes) -> None: ...
+
+
+def why_unfit(
+    older: Version | None, newer: Version, agent: str, fields: dict[str, msgspec.Raw], offer: Offer
+) -> str:
+    """Empty if `newer` may take these arguments. Without the version that wrote them, it need only
+    take them as it would from a client, which is without dropping or changing any part."""
+    try:
+        with following(max(current_rules(), CONTRACT_RULES)):  # A refusal must not park.
+            newer.check_args(agent, msgspec.json.encode(fields))
+        new = newer.agents[agent].signature.decode_fields(fields)
+        old = (older or newer).agents[agent].signature.decode_fields(fields)
+        for name in fields:
+            if isinstance(old[name], StatefulObject):
+                if why := _why_object_is_unfit(old[name], new[name], older, newer, offer):
+                    return f"the object `{name}` {why}"
+            elif not is_unchanged(old[name], new[name], newer):
+                return f"it would not get the argument `{name}` as it was"
+    except (StokerError, RecursionError) as error:
+        return str(error)
+    return ""
+
+
+def _why_object_is_unfit(
+    old: StatefulObject, new: Any, older: Version | None, newer: Version, offer: Offer
+) -> str:
+    if not isinstance(new, StatefulObject) or new._name != old._name:
+        return f"is a {old._name}"
+    if (routine := newer.routines.get(new._state.method)) is None or routine.constructor is None:
+        return "has no methods"
+    before = older.routines.get(old._state.method) if older else None
+    if before and _has_files(before) and not _has_files(routine):
+        return "has files, so its class still needs `directory`"
+    if (snapshot := offer.snapshots.get(old._id[1])) is None:
+        routine.constructor.decode(old._state.init_args)  # It has yet to be constructed.
+        return ""
+    return (why := routine.why_parked(snapshot)) and f"cannot be loaded: {why}"
+
+
+def _has_files(routine: Routine) -> bool:
+    return bool(routine.keeping and routine.keeping.directory)
+
+
+def is_unchanged(old: Any, new: Any, newer: Version) -> bool:
+    """Each version has its own classes, so fields and members are matched by their names."""
     if isinstance(old, Chat):
-        has_its_pool = old._model.pool in pools or not pools  # Its agents may name them.
-        return isinstance(new, Chat) and has_its_pool and old._has_its_prompts_in(prompts)
+        has_its_pool = old._model.pool in newer.pools or not newer.pools  # Agents may name them.
+        return isinstance(new, Chat) and has_its_pool and old._has_its_prompts_in(newer.prompts)
     if isinstance(old, Enum) and isinstance(new, Enum):
         return _names(old) == _names(new) or (isinstance(old.value, str) and old.value == new.value)
     is_a_record = any(field_names(type(each)) is not None for each in (old, new))
@@ -32,7 +92,7 @@ def is_unchanged(old: Any, new: Any, prompts: Mapping[str, Prompt], pools: Conta
         pairs = list(zip(parts_of(old).values(), parts_of(new).values(), strict=True))
     else:  # A NaN equals nothing, and nor does an instance of another version's class.
         return (_plain(old) == _plain(new)) is True or _look_alike(old, new)
-    return all(is_unchanged(*pair, prompts, pools) for pair in pairs)
+    return all(is_unchanged(old_part, new_part, newer) for old_part, new_part in pairs)
 
 
 def _names(member: Enum) -> set[str]:

@@ -2,7 +2,9 @@
 
 from operator import attrgetter
 
-from stoker.host.core import excerpts, upgrades
+from msgspec.structs import replace
+
+from stoker.host.core import excerpts, homes, upgrades
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import CallHandler
 from stoker.host.core.effects import Outbox, notify
@@ -17,9 +19,11 @@ from stoker.host.core.state import (
 )
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
+from stoker.host.storage import carried
 from stoker.host.storage.history import cancel_id, child_start
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
+    ROOT,
     UNHANDLED_MAX,
     Began,
     Decided,
@@ -28,11 +32,20 @@ from stoker.host.storage.records import (
     Left,
     LooseEnds,
     Restarted,
+    Upgraded,
 )
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, OutcomeStatus
 from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
-from stoker.workflow.calls import LOOP_RULES, OF_A_TIMEOUT, Call, CallKind, RunEnded, RunStart
+from stoker.workflow.calls import (
+    LOOP_RULES,
+    OF_A_TIMEOUT,
+    Call,
+    CallKind,
+    Offer,
+    RunEnded,
+    RunStart,
+)
 from stoker.workflow.decisions import add_decision
 from stoker.workflow.replay.receives import receive_call
 from stoker.workflow.rules import EXACT_RULES
@@ -89,11 +102,11 @@ class Agents:
         is_new = (tree.first or not tree.waking) and not (caller and caller.replayed)
         if is_new and start.agent not in history.journals:
             tree.unrun[start.agent] = 0
-        agent = AgentState(
-            start, history.opened.version, session, f"{start.uid}/{start.agent}", caller
-        )
+        version = upgrades.version_to_run(history, start.offer, self._state.versions)
+        agent = AgentState(start, version, session, f"{start.uid}/{start.agent}", caller)
         if again := history.restarts.get(start.agent):
             agent.last_cancel = again.last_cancel
+            homes.inherit(agent, history.carried.get(start.agent, carried.NOTHING))
         for entry in history.journals.get(start.agent, ()):
             if entry.timing is not None:
                 agent.steps_done += 1
@@ -162,16 +175,37 @@ class Agents:
             child.start, child.cause_at = start._replace(at=at), at
             self._proposals.propose_premise(child.session, Began(start.agent, at))
 
-    def restart(self, tree: AgentTree, record: Restarted) -> None:
-        agent = tree.live[record.agent]
+    def offer_for(self, session: SessionState) -> Offer | None:
+        return upgrades.offer_for(session.history, self._state.offered_version(session.history))
+
+    def restart(self, tree: AgentTree, record: Restarted | Upgraded) -> None:
+        path, spent = (
+            (record.agent, record.cancels_spent) if type(record) is Restarted else (ROOT, 0)
+        )
+        agent = tree.live[path]
+        self._spare_carried(agent)
         self._retire(tree, agent, finished=True)
         if agent.caller is not None:
             agent.caller.replayed = False  # No earlier run can have begun this one.
-        again = self.add(agent.session, tree, agent.start._replace(trial=None), agent.caller)
-        again.cancels, again.uncommitted = agent.cancels - record.cancels_spent, agent.uncommitted
+        offer = None if agent.caller else self.offer_for(agent.session)
+        start = agent.start._replace(trial=None, offer=offer)
+        again = self.add(agent.session, tree, start, agent.caller)
+        again.cancels, again.uncommitted = agent.cancels - spent, agent.uncommitted
         again.last_cancel = agent.last_cancel
         if agent.cancelled and not again.cancelled and agent.caller is None:
             agent.session.forget_cancel()
+
+    def _spare_carried(self, agent: AgentState) -> None:
+        """Its restart has committed. What that carries must not end with the run."""
+        history, path = agent.session.history, agent.start.agent
+        for number in history.loans.get(path, ()):
+            agent.states.pop(number, None)
+        labels = history.carried.get(path, carried.NOTHING).chats
+        numbers = {label.home.number for label in labels if label.home}
+        agent.homes = [each for each in agent.homes if each[0].number not in numbers]
+        for number in numbers:
+            agent.chats.pop(number, None)
+            self._state.chats.pop(agent.key("#", number), None)
 
     def cancel(self, agent: AgentState, digest: int = 0) -> None:
         """`digest` is the `request_digest` of a client's request, or a child's `last_cancel`."""
@@ -280,8 +314,11 @@ class Agents:
             span.cause = call.after[0] if call.after else _end_index(agent.start.first_index)
         future = agent.futures[call.index] = FutureState(agent, call, span, self._state.now)
         if (chat := call.chat) is not None:
+            if agent.homes and chat.number not in agent.chats:
+                homes.claim(agent, chat)
             agent.chats[chat.number] = chat
             transcript = chat.transcript
+            future.digests = transcript.digests
             future.prompt = len(transcript.messages), transcript.digests[-1]
             if agent.results:
                 excerpts.share(agent.results, transcript.messages[-len(agent.results) - 1 :][::-1])
@@ -306,6 +343,7 @@ class Agents:
         if call.chat is not None:
             if entry.status is OK and entry.timing is not None:
                 _note_home(future, entry.timing.instance)
+                homes.note_answer(agent, future)
         elif len(entry.value) >= excerpts.VALUE_BYTES_MIN:
             entry.value = bytes(entry.value)  # After a replay it points into the earlier chat.
             agent.results.append(entry)
@@ -351,13 +389,17 @@ class Agents:
     def _has_room(self, session: SessionState, ended: RunEnded) -> bool:
         """An end frees a journal, and may be all that can lift a pause. So ends go on in a pause,
         until their tenant has passed a second, higher share."""
-        size = len(ended.value)
+        size = ended.size
         if session.tenant not in self._state.overdrawn or session.is_gateway:
             return True
         return size <= SMALL_END_BYTES or self._state.may_store(session, size)
 
     def _end(self, tree: AgentTree, agent: AgentState, ended: RunEnded) -> None:
         session, proposals = agent.session, self._proposals
+        if ended.upgrades:
+            assert agent.start.offer is not None
+            agent.ending, version = True, agent.start.offer.version
+            return proposals.propose(session, Upgraded(version, self._rules_for(agent, version)))
         at = proposals.wall(session)
         if ended.status is OutcomeStatus.RESTARTED and agent.cancels > _cancels_spent(agent):
             # If it never waits between restarts, it would never get to hear of the cancellation.
@@ -390,16 +432,19 @@ class Agents:
         else:
             proposals.settle(agent.caller, ended.status, ended.value)
 
-    def _restarted(self, agent: AgentState, ended: RunEnded, at: float) -> Restarted:
+    def _rules_for(self, agent: AgentState, version: str) -> int:
         """Only when the first agent restarts is nothing of the session left to replay."""
-        state, old = self._state, agent.start.loop_rules
-        newer = next((each for each in ended.fits if each == state.new_sessions_version()), "")
-        frozen = (newer or agent.version) in state.previous  # Nobody adapts it to new rules.
-        new = LOOP_RULES if agent.caller is None and not frozen else old
-        path, spent = agent.start.agent, _cancels_spent(agent)
+        frozen = version in self._state.previous  # Nobody adapts it to new rules.
+        return LOOP_RULES if agent.caller is None and not frozen else agent.start.loop_rules
+
+    def _restarted(self, agent: AgentState, ended: RunEnded, at: float) -> Restarted:
+        rules = self._rules_for(agent, agent.version), agent.start.loop_rules
         call = agent.caller.call.fingerprint if agent.caller else 0
-        run = path, ended.value, ended.next_index, at
-        return Restarted(*run, new, old, newer, spent, call, agent.last_cancel)
+        run = agent.start.agent, ended.value, ended.next_index, at
+        record = Restarted(*run, *rules, "", _cancels_spent(agent), call, agent.last_cancel)
+        if carried.needs_changes(ended):
+            record.args, record.carries = _changes(agent, ended), True
+        return record
 
     def _leave(self, session: SessionState, path: str, status: OutcomeStatus) -> None:
         left = session.holding.pop(path, NO_LOOSE_ENDS)
@@ -457,10 +502,24 @@ class Agents:
             state.chats.pop(key, None)
             if chat.home is not None:
                 self._turns.drop_chat(agent.session, key, chat.home, for_good)
+        for home, _, _ in agent.homes:
+            key = agent.key("#", home.number)
+            self._turns.drop_chat(agent.session, key, home.instance, for_good)
         if for_good and agent.states:
             objects = [agent.key("@", number) for number in agent.states]
             self._bindings.discard(agent.session, objects)
         self._turns.leave(agent, finished)
+
+
+def _changes(agent: AgentState, ended: RunEnded) -> bytes:
+    history, path = agent.session.history, agent.start.agent
+    objects: dict[int, Entry | None] = dict.fromkeys(ended.objects)
+    for number in objects:
+        if (entry := agent.states.get(number)) and not history.loan((path, number)).saved:
+            objects[number] = replace(entry, value=b"")
+    old = history.carried.get(path, carried.NOTHING)
+    given = agent.start.chats if old.chats else ()  # A child's first chats are its caller's.
+    return carried.encode_changes(old, given, ended, homes.to_carry(agent, ended.chats), objects)
 
 
 def _can_wait(tree: AgentTree, agent: AgentState) -> bool:

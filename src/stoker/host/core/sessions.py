@@ -44,6 +44,7 @@ from stoker.host.storage.records import (
     Stood,
     Traced,
     Unheeded,
+    Upgraded,
 )
 from stoker.host.storage.stored import Stored
 from stoker.limits import PENDING_CALLS_MAX
@@ -205,7 +206,9 @@ class SessionHandler:
             self._proposals.propose(session, Adopted())
         if session.was_at_rest and not first:  # If it parks, its row will no longer say so.
             self._rest(session)
-        if reason := upgrades.why_unknown(history, self._state.versions):
+        has_stood = upgrades.has_stood(history, session.was_at_rest)
+        offer = self._agents.offer_for(session) if has_stood else None
+        if not offer and (reason := upgrades.why_unknown(history, self._state.versions)):
             self.park(session, Parked(reason))
             return
         tree = session.tree = AgentTree(heard=heard, first=first, in_doubt=in_doubt)
@@ -218,7 +221,7 @@ class SessionHandler:
         if in_turn:
             self._turns.begin(session, since=history.turn_at)
         tree.spans_from = history.traced_through or history.turn_times[0]
-        start = history.first_start(session.name)
+        start = history.first_start(session.name)._replace(offer=offer)
         if session.outcome_changed:  # A resume has accepted that, on whichever host has this code.
             self._proposals.propose(session, Replayed(self._state.code, is_accepted=True))
         elif not first:
@@ -424,6 +427,8 @@ class SessionHandler:
             self.wake(session, in_turn=True)
 
     def post(self, session: SessionState, message_id: str, value: bytes, digest: int) -> None:
+        if (tree := session.tree) is not None and self._awaits_an_offer(session, tree):
+            self._unload(session)
         self.wake(session)
         session.posting[message_id] = digest
         self._proposals.propose(session, Posted(message_id, value, digest))
@@ -432,6 +437,13 @@ class SessionHandler:
             self.drop_events(session, surplus_through(session))
         if session.tree is not None:
             self._calls.hand_out_messages(session, session.tree)  # in the same commit
+
+    def _awaits_an_offer(self, session: SessionState, tree: AgentTree) -> bool:
+        """It has stayed in memory since before every node had the newest version."""
+        if session.state != "waiting" or not (offer := self._agents.offer_for(session)):
+            return False
+        earlier = tree.live[ROOT].start.offer
+        return not tree.waking and (earlier is None or earlier.version != offer.version)
 
     def cancel(self, session: SessionState, request_id: str) -> None:
         digest = request_digest(request_id)
@@ -534,7 +546,9 @@ class SessionHandler:
                     session.tree.todo.extend(premises.popleft()[1])
             case EventEmitted():
                 notify(self._outbox, session)
-            case Restarted() if session.tree is not None and not session.finishing:
+            case Restarted() | Upgraded() if session.tree is not None and not session.finishing:
+                if type(record) is Upgraded:  # Its objects' files are saved as they end.
+                    self._bindings.release(session)
                 self._agents.restart(session.tree, record)
             case Unheeded(False) if session.tree is not None:
                 session.tree.unheeded = session.tree.heeding = False

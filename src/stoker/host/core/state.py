@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from array import array
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -19,6 +20,7 @@ from stoker.host.core.fleet import FleetHealth
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.bills import UsageCounts
+from stoker.host.storage.carried import Home
 from stoker.host.storage.files import warm_until
 from stoker.host.storage.history import History
 from stoker.host.storage.records import (
@@ -415,6 +417,10 @@ class AgentState(AgentTask):
     results: list[Entry] = field(default_factory=list)
     """Its tools' large results since its last model call."""
     chats: dict[int, ChatState] = field(default_factory=dict)
+    answered: dict[int, tuple[array[int], int]] = field(default_factory=dict)
+    """For the chats that had the latest replies: their digests, and how many their homes hold."""
+    homes: list[tuple[Home, array[int], int]] = field(default_factory=list)
+    """Those that its restart carried and no chat has claimed, each with its digests and size."""
     states: dict[int, Entry | None] = field(default_factory=dict)
     """For each stateful object that it has called, the entry with its newest snapshot."""
 
@@ -456,6 +462,8 @@ class FutureState(Struct, eq=False):
     """When a sleep ends, if its timer rings before that."""
     prompt: tuple[int, int] = (0, 0)
     """A model call's count of messages, and their digest."""
+    digests: array[int] | None = None
+    """Those of its chat, which its reply's joins. The chat itself may be emptied by then."""
 
 
 @dataclass(slots=True, eq=False)
@@ -597,6 +605,12 @@ class HostState:
     """The same, for their bindings."""
     leases_stuck: dict[SessionState, None] = field(default_factory=dict)
     """Sessions whose bindings wait for something that sends no event. Each tick tries again."""
+
+    def offered_version(self, history: History) -> str:
+        """The version that every node has. Empty if the session has this host's newest."""
+        version = history.opened.version
+        is_old = version in self.previous or version not in self.versions
+        return self.new_sessions_version() if is_old else ""
 
     def knows_pool(self, pool: str) -> bool:
         configured = (each.pool for node in self.config.nodes for each in node.instances)

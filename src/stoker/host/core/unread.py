@@ -43,7 +43,7 @@ def count_at_stop(session: SessionState, tree: AgentTree) -> None:
             session.holding[ROOT] = LooseEnds(held.unread, tree.known.unhandled)
         count_without_replay(session, steps - root.unfed if root.launched else 0, tree.known.unread)
     elif root.ending and root.ended is not None:  # Its restart is on the way to the ledger.
-        _set(session, len(handed_on(root.ended.value)))
+        _set(session, len(handed_on(root.start.args if root.ended.upgrades else root.ended.value)))
     elif tree.last_receive in root.futures:
         _set(session, session.held().unread + 1)
 
@@ -63,8 +63,8 @@ def count_without_replay(session: SessionState, steps: int, known: int) -> None:
     unseen = {entry.index for entry in journal[max(steps - 1, 0) :]}
     doubtful = any(type(each) is Delivered and each.index in unseen for each in latest)
     never_ran = not steps and unseen <= {CANCEL_INDEX}
-    if never_ran and (restart := history.restarts.get(ROOT)) is not None:
-        known = len(handed_on(restart.args))
+    if never_ran and ROOT in history.restarts:
+        known = len(handed_on(history.restart_args(ROOT)))
     _set(session, max(known, session.held().unread, int(doubtful)))
 
 

@@ -7,11 +7,13 @@ Such a session goes on unasked only where that is ruled out. See journal/adoptin
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from stoker.host.storage.history import History
-from stoker.host.storage.records import Rebound, Record, ResumeAsked, Row, Traced
+from stoker.host.storage.records import ROOT, Rebound, Record, ResumeAsked, Row, Traced, Upgraded
 from stoker.protocol.outcomes import Saved
 from stoker.protocol.requests import GATEWAY_AGENT
-from stoker.workflow.calls import KNOWN_LOOP_RULES, RunStart, Trial
+from stoker.workflow.calls import KNOWN_LOOP_RULES, LOOP_RULES, Offer, RunStart, Trial
 from stoker.workflow.rules import CONTRACT_RULES
 
 
@@ -26,6 +28,36 @@ def why_unknown(history: History, versions: Collection[str]) -> str:
         f"the session began on version {version!r} of the app, which this host does not have. "
         "Deploy that version, or keep it in `App(previous=[...])`"
     )
+
+
+def has_stood(history: History, was_at_rest: bool) -> bool:
+    """Whether it is known to have no call in flight."""
+    return was_at_rest or history.at_rest or bool(history.parked_at)
+
+
+def as_upgraded(history: History, version: str) -> History:
+    """A copy for a dry replay. That is held to what any new code is: it must not fail."""
+    copy = replace(history, restarts=dict(history.restarts), decided={})
+    copy.apply(Upgraded(version, LOOP_RULES))
+    return copy
+
+
+def offer_for(history: History, newest: str) -> Offer | None:
+    """None unless the session has done nothing since its first agent's restart."""
+    opened = history.opened
+    if history.restarts.keys() != {ROOT} or history.journals or history.questions:
+        return None
+    if opened.agent == GATEWAY_AGENT or history.loop_rules not in KNOWN_LOOP_RULES:
+        return None
+    loans = history.loans.get(ROOT, {}).items()
+    snapshots = {number: it.saved.state for number, it in loans if it.saved and it.saved.state}
+    return Offer(newest, snapshots) if newest not in ("", opened.version) else None
+
+
+def version_to_run(history: History, offer: Offer | None, versions: Collection[str]) -> str:
+    """A session's own version judges an offer, unless that is gone."""
+    own = history.opened.version
+    return offer.version if offer and own not in versions else own
 
 
 def trial_of(history: History, code: str, was_at_rest: bool) -> Trial | None:

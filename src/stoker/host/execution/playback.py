@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from stoker.host.execution.fairness import SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent
 from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import AgentRun, Call, Parked, Program
+from stoker.workflow.calls import AgentRun, Call, Fork, Parked, Program
 from stoker.workflow.rules import CONTRACT_RULES
 
 CALLS_A_PIECE = 32
@@ -18,8 +18,8 @@ class Playback:
     """Each entry that is added to `journal` takes one more call of `advance`."""
 
     __slots__ = (
-        "_handed", "_stretch", "calls_made", "events", "fed", "halted", "journal", "on_parked",
-        "on_ran", "program", "queue", "replay_count", "replaying", "run", "task",
+        "_handed", "_stretch", "calls_made", "events", "fed", "forks", "halted", "journal",
+        "on_parked", "on_ran", "program", "queue", "replay_count", "replaying", "run", "task",
     )  # fmt: skip
 
     def __init__(
@@ -33,6 +33,8 @@ class Playback:
         self.task, self.journal, self.replaying = order.task, order.journal, order.replaying
         self.program, self.queue, self.on_ran, self.on_parked = program, queue, on_ran, on_parked
         self.run: AgentRun | None = None
+        self.forks: list[Fork] | None = None
+        """As in `AgentRun`."""
         self.halted = False
         self.fed = self.events = self.calls_made = 0
         self.replay_count = self._stretch = len(order.journal)
@@ -88,6 +90,7 @@ class Playback:
     def _step(self, entry: Entry | None) -> AgentRun:
         if (run := self.run) is None:
             run = self.run = self.program.begin(self.task.start)
+            run.forks = self.forks
         if entry is None:
             run.start(self.replaying or self.replay_count > 0)
             return run

@@ -1,7 +1,7 @@
 """The host's side of a run or a check, which is in a worker process."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from msgspec.structs import replace
@@ -40,6 +40,14 @@ def _sendable(entry: Entry) -> Entry:
     return replace(entry, value=bytes(entry.value), state=None)
 
 
+def _batches(messages: list[bytes]) -> Iterator[list[bytes]]:
+    start = size = 0
+    for end, message in enumerate(messages, 1):
+        if (size := size + len(message)) > wire.BATCH_BYTES or end == len(messages):
+            yield messages[start:end]
+            start, size = end, 0
+
+
 class RemoteRun:
     """Each worker that it is given replays it from the start, and reports only the events that
     the core has not had. Once it has lost a worker, it takes another only when it has work."""
@@ -51,6 +59,7 @@ class RemoteRun:
         "_emit",
         "_events",
         "_fed",
+        "_is_torn",
         "_losses",
         "_owed",
         "_place",
@@ -88,7 +97,7 @@ class RemoteRun:
         self.number = 0
         """The job's number, while a worker has it."""
         self._place, self._pool, self._work, self._emit = place, pool, work, emit
-        self._replica = StateReplica()
+        self._replica = StateReplica(start.chats)
         self._decided = dict(start.decided)
         """Its next worker needs those that have yet to commit too."""
         self._replaying, self._replay_count = order.replaying, len(order.journal)
@@ -98,6 +107,8 @@ class RemoteRun:
         self._weight = 0
         """What it counts for in its worker's `replay_entries`."""
         self._calls: list[Call] = []
+        self._is_torn = False
+        """The replica has had only part of a report."""
         self._waiters: list[asyncio.Event] = []
         self._losses: tuple[tuple[Loss, int], ...] = ()
         """How and where it has lost a worker, since it last had no work."""
@@ -142,8 +153,14 @@ class RemoteRun:
         self._weigh(max(weight, 0))
         self.number = worker.add(self)
         self._calls, self._sent = [], 0
+        self._replica.passed.clear()
+        if start.chats and self.agent in pool.chat_readers:
+            for place, chat in enumerate(start.chats):
+                for messages in _batches(chat.messages or []):
+                    worker.send(wire.ChatText(self.number, place, messages))
+        chats = tuple(replace(chat, messages=None) for chat in start.chats)
         begin = wire.BeginRun(
-            self.number, start._replace(args=b"", decided=(*self._decided.items(),)),
+            self.number, start._replace(args=b"", decided=(*self._decided.items(),), chats=chats),
             start.args, version,
             self._replaying or self._events > 0, max(self._replay_count, self._fed),
             self._events, self._calls_made, self.agent in pool.chat_readers,
@@ -266,19 +283,26 @@ class RemoteRun:
                 self._pool.incidents.add(self.tenant, self.agent)
                 self._move(WorkerKind.HEAVY)
             case wire.NeedsMessages():
-                self._pool.chat_readers.add(self.agent)
-                self._move(self._place)
+                self._begin_with_messages()
             case wire.RunHalted():
                 self._park(report.parked())
+
+    def _begin_with_messages(self) -> None:
+        self._pool.chat_readers.add(self.agent)
+        self._move(self._place)
 
     def _take_part(self, part: wire.RanPart) -> None:
         replica, journal = self._replica, self.journal
         entry = journal[self._fed] if self._fed < len(journal) else None
         for change in part.changes:
             if not replica.change_chat(change, entry):
+                if change.source is not None and self._is_torn:  # Its source has moved on.
+                    self._is_torn = False
+                    return self._begin_with_messages()
                 return self._park(strayed(self.agent, "a chat has other messages when replayed"))
         calls = self._calls
         calls += map(replica.complete, part.calls)
+        self._is_torn = type(part) is not wire.Ran
         if not isinstance(part, wire.Ran):
             return
         if part.had_entry:
@@ -296,7 +320,9 @@ class RemoteRun:
             self._losses = ()
             if self._weight:
                 self._weigh(0)
-        ended = None if part.ended is None else RunEnded(*part.ended)
+        ended = part.ended and RunEnded(*part.ended[:-1], replica.pass_on(part.ended[-1]))
+        if replica.passed:
+            replica.forget_passed()
         if part.decided is not None:
             add_decision(self._decided, *part.decided)
         news = part.more, part.unhandled, part.plain, part.unread, part.decided, part.returned

@@ -85,7 +85,14 @@ class ListAwaited(_Wire, tag=6):
     run: int
 
 
-Order = BeginRun | Feed | StopJob | CheckArgs | CheckMessage | ListAwaited
+class ChatText(_Wire, tag=7):
+    """More messages of one of the `chats` of a run that is about to begin."""
+
+    place: int
+    messages: list[bytes]
+
+
+Order = BeginRun | ChatText | Feed | StopJob | CheckArgs | CheckMessage | ListAwaited
 
 
 class ChatChange(Struct, array_like=True, gc=False):
@@ -96,6 +103,14 @@ class ChatChange(Struct, array_like=True, gc=False):
     digest: int
     messages: list[bytes | None]
     """None is the value of the entry that is being fed."""
+    prompts: Sequence[bytes] = ()
+    """What `Transcript.prompts` has for `messages`."""
+    source: int | None = None
+    """As in `Fork`: the chat from which to take the first `base`, if not itself."""
+
+
+NamedChats = Sequence[tuple[str, int]]
+"""The key and the number of each `PassedChat`."""
 
 
 class CallMade(Struct, array_like=True, gc=False):
@@ -104,6 +119,7 @@ class CallMade(Struct, array_like=True, gc=False):
     object: int | None = None
     init_args: bytes | None = None
     """With the first call of an object."""
+    chats: NamedChats = ()
 
 
 class RanPart(_Wire, tag=0):
@@ -120,7 +136,7 @@ class Ran(RanPart, tag=1):
     accepted: int | None
     """This object now has the state that is in the entry."""
     cancels: list[int]
-    ended: tuple[OutcomeStatus, bytes, int, tuple[str, ...]] | None
+    ended: tuple[OutcomeStatus, bytes, int, bool, tuple[int, ...], NamedChats] | None
     more: bool
     unhandled: Sequence[Failure] | None
     plain: bool
@@ -178,6 +194,7 @@ def _part_bytes(part: RanPart) -> int:
 
 WEIGHERS: Weighers = {
     BeginRun: lambda begin: len(begin.args),
+    ChatText: lambda text: len(text.messages[-1]),
     Feed: lambda feed: len(feed.entries[-1].value),  # A large one ends its batch.
     CheckArgs: lambda check: len(check.value),
     CheckMessage: lambda check: len(check.value),

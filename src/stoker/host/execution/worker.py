@@ -8,10 +8,13 @@ import logging
 import mmap
 import os
 import socket
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from time import perf_counter
 from typing import NamedTuple, NoReturn
+
+from msgspec.structs import replace
 
 from stoker.errors import BadRequest, StokerError, Unavailable
 from stoker.host.execution import wire
@@ -37,6 +40,10 @@ _FED = Entry("", 0, 0, OutcomeStatus.OK, b"", 0.0)
 """Takes the place of each entry that a run has had."""
 
 
+_Texts = defaultdict[int, list[bytes]]
+"""The messages of the chats that a run is given, by their place."""
+
+
 class Apps(NamedTuple):
     programs: dict[str, Program]
     """The app of each version."""
@@ -49,16 +56,21 @@ class _HostedRun:
 
     __slots__ = ("_begin", "_reporter", "_worker", "playback")
 
-    def __init__(self, worker: "AgentWorker", begin: wire.BeginRun, program: Program) -> None:
+    def __init__(
+        self, worker: "AgentWorker", begin: wire.BeginRun, program: Program, texts: _Texts
+    ) -> None:
         self._worker, self._begin = worker, begin
         send = self._send_unless_seen if begin.events_seen else worker.send
         self._reporter = Reporter(begin.job, begin.keep_messages, send)
         start = begin.start._replace(args=begin.args)
+        if begin.keep_messages:
+            given = enumerate(start.chats)
+            start = start._replace(chats=(*(replace(it, messages=texts[n]) for n, it in given),))
         order = StartAgent(AgentTask(start, begin.version), [], begin.replaying)
         queue = worker.queue.hold(start.tenant, start.uid)
         kind = Playback if worker.place is wire.WorkerKind.HEAVY else MeteredPlayback
         self.playback = kind(order, program, queue, self._on_ran, self._on_parked)
-        self.playback.replay_count = begin.replay_count
+        self.playback.replay_count, self.playback.forks = begin.replay_count, self._reporter.forks
 
     def advance(self) -> bool:
         self._worker.pulse(self._begin.job, self.playback.fed)
@@ -112,6 +124,7 @@ class AgentWorker:
         self._programs, self._load_error = apps
         self._pid = os.getpid()
         self._jobs: dict[int, _HostedRun] = {}
+        self._texts = _Texts(list)
         self._pulses = self._orders = self._orders_done = 0
         self._at = 0, 0
 
@@ -160,6 +173,8 @@ class AgentWorker:
         match order:
             case wire.BeginRun():
                 self._begin(order)
+            case wire.ChatText():
+                self._texts[order.place] += order.messages
             case wire.StopJob():
                 if (job := self._jobs.pop(order.job, None)) is not None:
                     job.playback.halted = True
@@ -197,10 +212,11 @@ class AgentWorker:
         )
 
     def _begin(self, begin: wire.BeginRun) -> None:
+        texts, self._texts = self._texts, _Texts(list)
         if (program := self._programs.get(begin.version)) is None:
             self.send(wire.RunHalted(begin.job, self._missing(begin.version)))
             return
-        job = self._jobs[begin.job] = _HostedRun(self, begin, program)
+        job = self._jobs[begin.job] = _HostedRun(self, begin, program, texts)
         self.queue.add(job.playback.queue, job.advance)
 
     def _check_args(self, order: wire.CheckArgs) -> None:

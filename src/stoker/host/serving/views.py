@@ -73,7 +73,7 @@ def messages_of(session: SessionState) -> list[tuple[float, bytes]]:
     history, mark = session.history, receive_call().fingerprint
     found: list[tuple[float, bytes]] = []
     if (again := history.restarts.get(ROOT)) is not None:
-        found += ((again.at, value) for value in handed_on(again.args))
+        found += ((again.at, value) for value in handed_on(history.restart_args(ROOT)))
     received = (each for each in history.journals.get(ROOT, ()) if each.fingerprint == mark)
     found += ((entry.at, bytes(entry.value)) for entry in received if entry.status is OK)
     return found + [(0.0, value) for value in history.inbox]

@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from stoker.host.storage.carried import NOTHING, Carried, decode_changes
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
@@ -41,6 +42,7 @@ from stoker.host.storage.records import (
     Ticked,
     Traced,
     Unheeded,
+    Upgraded,
 )
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus, Saved
@@ -134,10 +136,9 @@ def _digest(value: bytes) -> int:
 
 
 def child_start(parent: RunStart, call: Call) -> RunStart:
-    path = f"{parent.agent}.{call.index}"
     if parent.trial is not None:
         parent = parent._replace(trial=parent.trial._replace(fingerprint=call.fingerprint))
-    return parent._replace(agent=path, name=call.name, args=call.args, at=call.at, first_index=0)
+    return parent.of_child(call)
 
 
 def answer_id(question: int) -> str:
@@ -156,7 +157,7 @@ def cancel_id(digest: int) -> str:
 
 
 class Loan(Struct, array_like=True, frozen=True, gc=False):
-    """An object that several agents hold. No one agent's journal can keep its state."""
+    """An object that several agents or runs hold. No one journal can keep its state."""
 
     holder: str = ""
     count: int = 0
@@ -239,6 +240,8 @@ class History(Struct):
     """No agent has had a step to take since the last `Rested`."""
     kept: dict[str, Kept] = {}
     """By name. Neither a restart nor the session's end frees these."""
+    carried: dict[str, Carried] = {}
+    """By agent. Its entry in `restarts` then has no `args`."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -263,6 +266,9 @@ class History(Struct):
         opened = self.opened
         return RunStart(name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at)
 
+    def restart_args(self, agent: str) -> bytes:
+        return self.carried[agent].args() if agent in self.carried else self.restarts[agent].args
+
     def current_start(self, start: RunStart, woke_at: float = 0.0) -> RunStart:
         """Given the start of any run of an agent, return that of the run whose journal is here.
         `woke_at` is the end of a park, whose record may still be on its way."""
@@ -284,8 +290,8 @@ class History(Struct):
             start = start._replace(trial=trial)
         if again := self.restarts.get(start.agent):
             start = start._replace(
-                args=again.args, at=again.at, first_index=again.first_index,
-                args_rules=again.args_rules,
+                args=self.restart_args(start.agent), at=again.at, first_index=again.first_index,
+                args_rules=again.args_rules, chats=self.carried.get(start.agent, NOTHING).given(),
             )  # fmt: skip
         if at := self.resumed.get(start.agent):
             start = start._replace(at=max(start.at, at))
@@ -325,17 +331,14 @@ class History(Struct):
                 digest = message_digest(value) if digest is None else digest
                 self.message_ids[message_id] = digest
                 self.size += weight(record)
-            case Restarted(agent):
-                # A cancellation outlives a restart, or the two could race and lose it.
-                cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
-                self.restarts[agent], self.at_rest = record, False
-                if agent == ROOT:
-                    self.restart_count, self.parks, self.waited_at = self.restart_count + 1, [], -1
-                if record.version:
-                    self.opened = replace(self.opened, version=record.version)
-                self.size += weight(record)
-                for entry in cancels[record.cancels_spent :]:
-                    self._journal(entry)
+            case Restarted():
+                self._restart(record)
+            case Upgraded(version, loop_rules):
+                again = self.restarts[ROOT]
+                args_rules = again.args_rules or self.loop_rules
+                self.restarts[ROOT] = replace(again, loop_rules=loop_rules, args_rules=args_rules)
+                self.opened, self.at_rest = replace(self.opened, version=version), False
+                self.size -= sum(map(len, self.decided.pop(ROOT, {}).values()))
             case Finished():
                 for agent in [
                     *self.journals,
@@ -410,6 +413,33 @@ class History(Struct):
             case Spilled():
                 raise AssertionError("a large record must be read before it is applied")
         return None
+
+    def _restart(self, record: Restarted) -> None:
+        agent, carried, loans = record.agent, None, dict[int, Loan]()
+        if record.carries:
+            changes = decode_changes(record.args)
+            carried = changes.applied_to(self.carried.get(agent, NOTHING))
+            for number, entry in changes.objects.items():
+                old = self.loan((agent, number))
+                saved = entry or (old.saved and replace(old.saved, value=b""))
+                loans[number] = Loan(agent, old.count + (old.holder != agent), saved)
+            record = replace(record, args=b"")
+        # A cancellation outlives a restart, or the two could race and lose it.
+        cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
+        self.restarts[agent], self.at_rest = record, False
+        self.size += weight(record)
+        if carried is not None:
+            self.carried[agent] = carried
+            self.size += carried.size
+        if loans:
+            self.loans[agent] = loans
+            self.size += sum(loan.size for loan in loans.values())
+        if agent == ROOT:
+            self.restart_count, self.parks, self.waited_at = self.restart_count + 1, [], -1
+        if record.version:
+            self.opened = replace(self.opened, version=record.version)
+        for entry in cancels[record.cancels_spent :]:
+            self._journal(entry)
 
     def snapshots(self) -> Iterator[Entry]:
         """The entries whose state a replay may use. Until one has run, also some older ones."""
@@ -534,5 +564,5 @@ class History(Struct):
                 self.size -= weight(entry)
                 entry.value, entry.state = b"", None  # The log's tail may name it for minutes yet.
         if restart := self.restarts.pop(agent, None):
-            self.size -= weight(restart)
+            self.size -= weight(restart) + self.carried.pop(agent, NOTHING).size
         return journal

@@ -107,13 +107,23 @@ class Restarted(_Record, tag=5):
     args_rules: int = 0
     """The rules of the run that encoded `args`."""
     version: str = ""
-    """The app's version, if the session moves to a newer one."""
+    """Before format 6: the app's version, if the session moves to a newer one."""
     cancels_spent: int = 0
     """How many cancellations the run has had and carried on from. The next run gets any others."""
     fingerprint: int = 0
     """For a child, that of the call which began it. 0 before format 5."""
     last_cancel: int = 0
     """For a child, how many of its caller's cancellations it has been sent."""
+    carries: bool = False
+    """`args` holds `carried.Changes`."""
+
+
+class Upgraded(_Record, tag=27):
+    """The first agent's run, which has done nothing since its restart, begins again on this version
+    of the app."""
+
+    version: str
+    loop_rules: int
 
 
 class Finished(_Record, tag=6):
@@ -316,6 +326,7 @@ Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
     | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked | Saved | Rested | Kept
+    | Upgraded
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""

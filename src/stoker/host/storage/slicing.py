@@ -8,6 +8,7 @@ from msgspec import Raw
 from msgspec.structs import asdict
 
 from stoker.host.storage import packing
+from stoker.host.storage.carried import Carried, ChatLabel
 from stoker.host.storage.history import RECORD_BYTES, History, weight
 from stoker.host.storage.records import Record
 from stoker.net import bulk
@@ -104,6 +105,15 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
     for agent, restart in restarts.items():
         size += weight(restart)
         yield from _members({agent: restart}, weight(restart))
+    carried = fields.pop("carried")
+    yield packing.encode("carried") + _MAP + len(carried).to_bytes(4)
+    for agent, each in carried.items():
+        size += each.size
+        yield packing.encode(agent) + _ARRAY + len(each.__struct_fields__).to_bytes(4)
+        yield packing.encode(each.chats) + packing.encode(each.size)
+        yield _ARRAY + len(each.lists).to_bytes(4)
+        for pieces in each.lists:
+            yield from _array(pieces, _weigh_bytes)
     yield packing.encode("events")
     size += yield from _array(fields.pop("events"), lambda event: _weigh_bytes(event[1]))
     yield packing.encode("inbox")
@@ -143,8 +153,14 @@ def decoding_history(data: bytearray) -> Sliced[History]:
         return packing.decode(data, History)
     fields = packing.decode(data, dict[str, Raw])
     journals, events, inbox = (fields.pop(name) for name in ("journals", "events", "inbox"))
+    carried = fields.pop("carried", None)
     yield packing.SLICE_BYTES
     history = packing.decode(packing.encode(fields), History)
+    outlines = dict[str, tuple[list[ChatLabel], int, list[Raw]]]
+    for agent, (chats, size, lists) in packing.decode(carried, outlines).items() if carried else ():
+        history.carried[agent] = each = Carried(chats, size, [])
+        for pieces in lists:
+            each.lists.append((yield from _decoding(pieces, bytes)))
     by_agent = packing.decode(journals, dict[str, Raw])
     yield packing.SLICE_BYTES
     for agent, journal in by_agent.items():

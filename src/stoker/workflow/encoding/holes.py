@@ -6,7 +6,9 @@ import asyncio
 from collections.abc import Callable, Collection, Hashable
 from typing import Any, TypeVar
 
-from stoker.errors import BadRequest
+from stoker.errors import BadRequest, TooLarge
+from stoker.limits import PASSED_CHATS_BYTES_MAX
+from stoker.workflow.calls import PassedChat
 from stoker.workflow.encoding import records, values
 from stoker.workflow.encoding.values import HOLE, Owned
 from stoker.workflow.encoding.writing import parse
@@ -27,12 +29,23 @@ class FutureJson(bytes):
     """Each reader needs a copy of its own."""
     shared: dict[Hashable, Any] | None = None
     """What has been worked out from it, for each kind of consumer."""
+    chat: PassedChat | None = None
+    object: tuple[str, int] | None = None
+    """What it names, if it stands for a chat or an object among an agent's arguments."""
 
 
 def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> FutureJson:
     made = FutureJson(data)
     made.read, made.copy, made.mutable = read, read, mutable
     return made
+
+
+def chats_among(given: list[bytes], what: str) -> tuple[PassedChat, ...]:
+    chats = tuple(each.chat for each in given if type(each) is FutureJson and each.chat)
+    if (size := sum(each.state.transcript.sizes[-1] for each in chats)) > PASSED_CHATS_BYTES_MAX:
+        limit = f"PASSED_CHATS_BYTES_MAX is {PASSED_CHATS_BYTES_MAX:,}"
+        raise TooLarge(f"the chats in {what} are {size:,} bytes; {limit}")
+    return chats
 
 
 class Template(bytes):

@@ -28,9 +28,10 @@ import msgspec
 from msgspec import structs
 
 from stoker.errors import BadRequest, TooLarge
-from stoker.limits import VALUE_BYTES_MAX
+from stoker.limits import RESTART_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.workflow.encoding.exact import exactness
 from stoker.workflow.encoding.models import dump_model, is_model, mentions_model, validate
+from stoker.workflow.encoding.purposes import PURPOSE, Purpose
 from stoker.workflow.rules import current_rules
 
 HOLE = b"\0"
@@ -108,7 +109,11 @@ def _is_open_dict(kind: Any) -> bool:
 
 def check_size(data: bytes, what: str) -> bytes:
     if len(data) > VALUE_BYTES_MAX:
-        raise TooLarge(f"{what} is {len(data):,} bytes; VALUE_BYTES_MAX is {VALUE_BYTES_MAX:,}")
+        name, limit = "VALUE_BYTES_MAX", VALUE_BYTES_MAX
+        if PURPOSE.get() is Purpose.RESTART:
+            name, limit = "RESTART_BYTES_MAX", RESTART_BYTES_MAX
+        if len(data) > limit:
+            raise TooLarge(f"{what} is {len(data):,} bytes; {name} is {limit:,}")
     return data
 
 

@@ -16,8 +16,9 @@ import msgspec
 
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import OutcomeStatus
-from stoker.workflow.calls import FROM_THE_USER, CallKind, Parked
-from stoker.workflow.encoding.holes import fill
+from stoker.workflow.calls import FROM_THE_USER, CallKind, Parked, RunEnded
+from stoker.workflow.encoding.holes import FutureJson, chats_among, fill
+from stoker.workflow.encoding.purposes import Purpose, encoding_for
 from stoker.workflow.failures import describe
 from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.hosted import HostedLoop
@@ -194,20 +195,24 @@ class Ending:
     def failure(self) -> bytes:
         return self._value if self.status is OutcomeStatus.FAILED else b""
 
-    def outcome(self, what: str) -> tuple[OutcomeStatus, bytes]:
+    def outcome(self, what: str) -> RunEnded:
         """Ask only once every call has settled, and so each future in a restart's arguments."""
         assert self.status is not None
         if not self._holes:
-            return self.status, self._value
+            return RunEnded(self.status, self._value, 0)
         try:
             for hole in self._holes:
                 if hole.cancelled() and self._run.rules >= EXACT_RULES:
                     raise StokerError(_NO_ARGUMENT)
                 hole.result()
             values = [hole._data for hole in self._holes]
-            return self.status, fill(self._value, values, what)
+            with encoding_for(Purpose.RESTART if self.restarting else None):
+                value = fill(self._value, values, what)
+            named = (each.object for each in values if type(each) is FutureJson and each.object)
+            own = {number: None for maker, number in named if maker == self._run.origin.agent}
+            return RunEnded(self.status, value, 0, False, (*own,), chats_among(values, what))
         except (Exception, asyncio.CancelledError) as error:
-            return OutcomeStatus.FAILED, msgspec.json.encode(describe(error))
+            return RunEnded(OutcomeStatus.FAILED, msgspec.json.encode(describe(error)), 0)
 
     # Winding down
 

@@ -1,0 +1,38 @@
+# A restart at each turn
+
+## The problem
+
+Over nine turns in ten begin by waking their session, and waking replays from the first line. The manual's cure was `stoker.restart`, but that deleted the workspace, wrote the whole chat again (0.9 MB of blobs a turn at 2 MB), and told the policy that the chat had ended, so the next call sent its controller 2.1 MB. Programs that copied a chat or passed it to children handled its text again at each replayed call, and took time with the square of its length.
+
+The figures are from `benchmarks/conversations/waking.py`: real processes on three cores of a busy machine, one ledger member, a model that answers at once, and medians of five wakings. Every reply is checked against the whole chat.
+
+| 2 MB, a turn that adds 4 KB | Waking, s: before | after | Blobs a turn, KB: before | after | To its controller, KB: before | after |
+|---|---|---|---|---|---|---|
+| Copies, no restart | 0.60 | 0.15 | | | 2,110 | 2,110 |
+| Children, no restart | 7.7 | 0.17 | 2.5 | 2.2 | 2,105 | 2,105 |
+| Plain, restarting | 0.071 | 0.037 | 879 | 2.4 | 2,105 | 4.3 |
+| Children, restarting | 0.139 | 0.079 | 1,016 | 2.6 | 4,207 | 2,105 |
+| The Agents SDK | 0.093 | 0.095 | 992 | 3.1 | 2,105 | 4.2 |
+| LangGraph | 0.087 | 0.102 | 865 | 3.0 | 2,105 | 4.2 |
+| Pydantic AI | 0.149 | 0.138 | 1,008 | 4.1 | 2,105 | 4.2 |
+
+## What was built
+
+**A chat among an agent's arguments is a reference.** The JSON holds a key, and the text travels beside it as a `PassedChat`. A worker tells its host "this chat begins with the first N messages of that one" (`Fork`), and the host makes it from its own replica. Copies use the same fork, so they gain in sessions of every rule. References need rules 6, since a child's fingerprint covers its arguments. Nothing is shared between sessions.
+
+**The key does not depend on a prompt's words.** A fingerprint covers *marks*, a hash chain with each named prompt's name in place of its words, and that chain cannot be made again without the text. A chat that was given by reference therefore takes its marks from its key. They only have to tell one chat from another. The prompts' names and values ride in `Transcript.prompts`, and not in the arguments: an app that formats a prompt for each message would otherwise have had its square law back. A run needs the text only if a prompt was reworded, if the app uses `was=`, or if the agent reads it.
+
+**A restart's record is a patch** (`storage/carried.py`, `storage/patches.py`). A history holds lists of byte strings: the pieces of the arguments, and each chat's messages. The record says which runs of the old lists stay. A reworded system prompt, or a window that slides, costs only what changed.
+
+**An object is carried as a loan to the next run.** Loans already kept an object's state outside any journal. The first restart to carry an object copies its snapshot into the record. A first trial pointed at the journal's entry instead, which made both `_forget` and compaction spare it. One more copy of one snapshot is cheaper than that rule.
+
+**A home is carried by content** (`core/homes.py`). The coding example asks a copy and carries the original, so the chat that was cached is not the one that is carried. The next run's first chat that shares most of the cached text takes over its name.
+
+**A framework's conversation is carried as a chat** beside its own history (`integrations/carrying.py`). That one mechanism keeps its home, and the reasoning and signatures that the framework dropped. It stores the text twice, which compression hides in the record and not in memory. Carrying only the chats that a run had used lost the signatures of an agent that skipped a turn, and carrying all never freed a compacted history. So a chat is carried while the arguments hold one of its replies.
+
+**New code is offered at a run's start**, and no longer judged at the last run's end. So one mechanism serves a restart and a wake. The run reads its arguments under both versions, runs none of the agent's code, and ends in an `Upgraded` record. The offer has the carried snapshots, so a class that cannot load one declines. If the old version is gone, the new one must take the arguments as it would a client's, which refuses dropped fields and changed values. The host then gives up the sandbox, which saves what background jobs wrote. A host may be lost before that, so the sandbox also restores any object that is called under another version.
+
+## Options that lost
+
+- **zstd with the last arguments as its dictionary.** It is one library call and made smaller records (1.1 KB). But it took 10 ms at 2 MB on the host's loop, and loading a session applies every patch since its last rewrite, each of which copies the whole value. Lists of pieces apply without touching the text.
+- **A lazy reference that copies no list.** A fork slices two arrays and a list, about 6 ns a message, so a square term remains. It was not worth a second mechanism.
