@@ -129,14 +129,14 @@ class EchoCutter:
     """A vLLM that lists its reply's tokens also lists the whole prompt's, in its first event. They
     are no part of the proof, and would cost more to read than the reply."""
 
-    __slots__ = ("_is_inside",)
+    __slots__ = ("is_inside",)
 
     def __init__(self) -> None:
-        self._is_inside = False
+        self.is_inside = False
 
     def cut(self, piece: bytes) -> bytes:
         start = 0
-        if not self._is_inside:
+        if not self.is_inside:
             if (at := piece.find(_ECHO, 0, _ECHO_WITHIN_BYTES)) < 0:
                 return piece
             start = at + len(_ECHO)
@@ -144,5 +144,5 @@ class EchoCutter:
         # A line that breaks off inside the list must not take the next events with it.
         if (line_end := piece.find(b"\n", start, len(piece) if end < 0 else end)) >= 0:
             end = line_end
-        self._is_inside = end < 0
+        self.is_inside = end < 0
         return piece[:start] if end < 0 else piece[:start] + piece[end:]

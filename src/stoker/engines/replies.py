@@ -47,6 +47,7 @@ from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, fix_surrogates, text_
 
 UNCOUNTED = -1
 """The `output_tokens` of a cut reply that has no count. `ask` must not go by a guess."""
+_EVENT_END = b"\n\n"
 _VLLM = "vllm-"
 """From 0.20 its `system_fingerprint` begins so, and goes on with its version."""
 _OVERSHOOT_TOKENS = 8
@@ -192,11 +193,13 @@ class ReplyReader(Struct, eq=False):
     _halves: Halves | None = None
     """None: all its characters have been whole."""
     _untold: list[Delta] = []
-    _told: Delta = ""
+    _told: Delta | None = None
     """The last piece that its listener has had."""
     _run: bytes = b""
     """The last plain events, if they said more than text and `_latest` has yet to show it."""
-    _echo: EchoCutter | None = None
+    _echo: EchoCutter = msgspec.field(default_factory=EchoCutter)
+    _progressed: bool = False
+    """What it is being fed has said something, though perhaps nothing that can be shown."""
     _texts: list[str] = []
     """The content's pieces since the last that was not plain text."""
     _pieces: list[Fields] = []
@@ -226,23 +229,40 @@ class ReplyReader(Struct, eq=False):
 
     def feed_events(self, piece: bytes) -> bool:
         """Returns whether the reply has begun."""
-        if not self._streamed:
-            self._echo = self._echo or EchoCutter()
+        if not self._streamed or self._echo.is_inside:
             piece = self._echo.cut(piece)
-        elif self._told:
-            piece, self._rest = self._rest + piece, b""
-            end = piece.rfind(b"\n\n") + 2
-            if self._read_run(piece[:end]) and b"\n" not in (piece := piece[end:]):
-                self._rest = piece
-                return True
-        self._read_lines(piece)
+        piece, self._rest, self._progressed = self._rest + piece, b"", False
+        if (end := piece.rfind(_EVENT_END)) >= 0:
+            end += len(_EVENT_END)
+            self._read_events(piece[:end])
+            piece = piece[end:]
+        if piece:
+            self._read_lines(piece)
+        if self._untold:
+            self._tell()
+        elif self._progressed and self._completion.on_progress:
+            self._completion.on_progress()
         return self.begun
+
+    def _read_events(self, events: bytes) -> None:
+        """Events that are not one run are halved, since few of them are other than plain."""
+        if self._read_run(events):
+            return
+        half = len(events) // 2
+        if (middle := events.rfind(_EVENT_END, 0, half)) < 0:
+            middle = events.find(_EVENT_END, half, -len(_EVENT_END))
+        if middle < 0:
+            return self._read_lines(events)
+        middle += len(_EVENT_END)
+        self._read_events(events[:middle])
+        self._read_events(events[middle:])
 
     def _read_run(self, events: bytes) -> bool:
         """Does what `_read_lines` would, if the events are plain. False: it has changed nothing."""
         if self._done or self._finish_reason or self._failing or self._halves is not None:
             return False
-        if (found := read_run(events, self._told)) is None:
+        last = self._untold[-1] if self._untold else self._told
+        if last is None or (found := read_run(events, last)) is None:
             return False
         (run, texts), calls = found, self._calls
         first = run[0].choices[0].delta
@@ -251,19 +271,18 @@ class ReplyReader(Struct, eq=False):
         if not self._count_run(run, texts[-1]):
             return False
         delta: Delta
-        if isinstance(self._told, str):
+        if isinstance(last, str):
             self._texts += texts
             delta, self._run = "".join(texts), b""
-        elif isinstance(self._told, Reasoning):
+        elif isinstance(last, Reasoning):
             for event in run:
                 said = event.choices[0].delta
                 self._pieces.append({k: v for k in REASONING_FIELDS if (v := getattr(said, k))})
-            delta, self._run = Reasoning("".join(texts), self._told.field), events
+            delta, self._run = Reasoning("".join(texts), last.field), events
         else:
             assert calls is not None
             delta, self._run = calls.extend(texts), events
-        if on_text := self._completion.on_text:
-            on_text(delta)
+        self._untold.append(delta)
         return True
 
     def _count_run(self, run: list[PlainEvent[Any]], said: str) -> bool:
@@ -294,7 +313,7 @@ class ReplyReader(Struct, eq=False):
             choice["delta"].pop("content", None)
             self._latest, self._run = choice["delta"], b""
             self.tally.add_run(0, self.tally.count, repr(self._latest))
-        *lines, self._rest = (self._rest + piece).split(b"\n")
+        *lines, self._rest = piece.split(b"\n")
         if lines and not self._streamed:
             self._streamed, lines[0] = True, lines[0].removeprefix(BOM_UTF8)
         latest = self._latest
@@ -310,10 +329,7 @@ class ReplyReader(Struct, eq=False):
                 self._done = True
             elif name == b"data" and value:
                 self._read(value)
-        if self._untold:
-            self._tell()
-        elif self._completion.on_progress and self._latest != latest:
-            self._completion.on_progress()
+        self._progressed |= self._latest != latest
 
     @property
     def has_ended(self) -> bool:
@@ -324,7 +340,7 @@ class ReplyReader(Struct, eq=False):
         """`reset`: the connection broke before HTTP had ended the response."""
         rest = self._rest.decode(errors="replace").strip()
         if rest.endswith(("}", "]")) and not stops_short(rest):  # It may lack its line break.
-            self._read_lines(b"\n")
+            self.feed_events(b"\n")
             rest = ""
         if not self.has_ended:
             raise _broken()

@@ -1,0 +1,136 @@
+"""The quick ways to read a stream give what the careful one does."""
+
+import asyncio
+import json
+from random import Random
+
+import pytest
+from aiohttp import web
+
+from stoker.control.executors import Completion
+from stoker.engines import gulps, replies
+from stoker.engines.evidence import evidence_of
+from stoker.engines.failures import EngineError
+from stoker.protocol.live import joined
+from tests.engines.mock import DONE, ask, delta, engine_on, streamed
+from tests.engines.test_evidence import spoil
+
+OPTIONS = b'{"tools": [{"function": {"name": "edit"}}]}'
+ODD_FIELDS = [{"refusal": "no"}, {"content": ""}, {"reasoning_content": ""}, {"role": "user"}]
+
+
+def events_of(rng, lists, counts):
+    """Those of a vLLM: the echo, reasoning, text and two tool calls, and at times an odd one."""
+
+    def words():
+        return rng.choices(["a", " é", "\n", '"prompt_token_ids":[', "🙂", "]"], k=rng.randrange(9))
+
+    name = rng.choice(["reasoning", "reasoning_content"])
+    parts = [{name: word} for word in words()] + [{"content": word} for word in words()]
+    for index in range(rng.randrange(3)):
+        opening = {"id": f"c{index}", "function": {"name": "edit", "arguments": '{"a":"'}}
+        rest = [{"function": {"arguments": word}} for word in [*"xyxx"[: rng.randrange(5)], '"}']]
+        parts += [{"tool_calls": [{"index": index, **each}]} for each in (opening, *rest)]
+    if not rng.randrange(4):
+        parts.insert(rng.randint(0, len(parts)), rng.choice(ODD_FIELDS))
+    events, made = [], 0
+    for fields in [*parts, {"finish_reason": "stop"}]:
+        made += (tokens := rng.choice([1, 1, 1, 2]))
+        events.append(event := delta(**fields) | {"model": "m"})
+        if lists:
+            event["choices"][0]["token_ids"] = rng.sample(range(99), tokens)
+        if counts:
+            event["usage"] = {"prompt_tokens": 7, "completion_tokens": made}
+    if len(events) > 2 and rng.randrange(2):
+        events[:-1] = spoil(rng)(events[:-1])
+    first = delta(role="assistant") | {"prompt_token_ids": [*range(rng.randrange(300))]}
+    last = {"choices": [], "usage": {"prompt_tokens": 7, "completion_tokens": made}}
+    lines = [json.dumps(it, separators=(",", ":")) for it in (first, *events, last)]
+    return b"".join(f"data: {line}\n\n".encode() for line in lines) + DONE
+
+
+def read(pieces, evidence):
+    shown = []
+    reader = replies.ReplyReader(
+        Completion("c", [], OPTIONS, on_text=shown.append), False, evidence
+    )
+    try:
+        for piece in pieces:
+            reader.feed_events(piece)
+        reader.end_events(reset=False)
+        result = reader.result(100)
+    except EngineError as error:
+        return type(error), str(error)
+    proof = evidence and (evidence.is_plain(reader.tally), reader.tally.leaps)
+    return result, joined(shown), reader.last_token, reader.model, proof
+
+
+@pytest.mark.parametrize("counts", [True, False])
+@pytest.mark.parametrize("lists", [True, False])
+@pytest.mark.parametrize("evidence", [evidence_of("vllm", "0.36.0", "", ""), None])
+def test_the_short_path_changes_no_outcome(evidence, lists, counts, monkeypatch):
+    read_run, runs = replies.read_run, []
+    for seed in range(400):
+        rng = Random(seed)
+        stream = events_of(rng, lists, counts)
+        cuts = sorted(rng.sample(range(len(stream)), rng.choice([0, 3, 30])))
+        pieces = [stream[a:b] for a, b in zip([0, *cuts], [*cuts, None], strict=True)]
+        with monkeypatch.context() as patch:
+            patch.setattr(replies, "read_run", lambda *it: runs.append(read_run(*it)) or runs[-1])
+            quick = read(pieces, evidence)
+            patch.setattr(replies, "read_run", lambda *_: None)
+            patch.setattr(replies.EchoCutter, "cut", lambda _, piece: piece)
+            assert quick == read([stream], evidence), seed
+    assert sum(map(bool, runs)) > 100 or (evidence and not (lists or counts))
+
+
+def test_an_echo_that_breaks_off_takes_no_event_with_it():
+    events = b'data: {"prompt_token_ids":[1,2\n\ndata: {"choices":[]}\n\n'
+    assert replies.EchoCutter().cut(events).endswith(b'\n\ndata: {"choices":[]}\n\n')
+
+
+async def test_a_reply_ends_at_once_though_its_stream_is_read_on_a_tick(monkeypatch):
+    monkeypatch.setattr(gulps, "TICK_S", 3600)
+    begun, shown = asyncio.Event(), []
+
+    async def answer(request):
+        response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        await response.prepare(request)
+        for word in "abcd":
+            await response.write(b"data: %b\n\n" % json.dumps(delta(content=word)).encode())
+            await begun.wait()
+            await asyncio.sleep(0.01)
+        await response.write(b"data: %b\n\n%b" % (json.dumps(delta("stop")).encode(), DONE))
+        return response
+
+    async with engine_on(answer) as (engine, _), asyncio.timeout(60):
+        await ask(engine, on_text=lambda it: shown.append(it) or begun.set(), is_watched=bool)
+    assert shown == ["a", "bcd"]
+
+
+@pytest.mark.parametrize("watched", [True, False])
+async def test_what_has_gathered_is_read_while_the_reply_goes_on(watched):
+    heard = {word: asyncio.Event() for word in "ab"}
+    chunks = delta(content="a"), heard["a"], delta(content="b"), heard["b"], delta("stop"), DONE
+    async with engine_on(streamed(*chunks)) as (engine, _), asyncio.timeout(60):
+        result = await ask(engine, on_text=lambda it: heard[it].set(), is_watched=lambda: watched)
+    assert json.loads(result.value)["content"] == "ab"
+
+
+async def test_a_request_is_made_again_as_a_stream_for_a_late_viewer():
+    asked, shown = asyncio.Event(), []
+
+    async def answer(request):
+        if (await request.json())["stream"]:
+            return await streamed(delta(content="a"), delta("stop"), DONE)(request)
+        asked.set()
+        await asyncio.sleep(60)
+
+    async with engine_on(answer) as (engine, mock), asyncio.timeout(30):
+        messages = [b'{"role":"user","content":"hi"}']
+        call = engine.complete(Completion("c", messages, b"{}"))
+        await asked.wait()
+        watched = Completion("c", messages, b"{}", on_text=shown.append)
+        assert call.stream(watched) and not call.stream(watched)
+        assert json.loads((await call).value)["content"] == "a" and shown == ["a"]
+    assert [chat["stream"] for chat in mock.chats] == [False, True]
