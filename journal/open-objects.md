@@ -48,9 +48,8 @@ A worker for each tenant would close it. A worker of a framework holds about 13 
 
 ## The workspace's shell
 
-The tests are in `tests/known/test_open_workspaces.py`. Nothing was tried in code for the last two.
+The tests are in `tests/known/test_open_workspaces.py`. Nothing was tried in code for the last.
 
 - **`$((1/0))` ends a command.** An interactive bash treats it just as it treats `${NAME:?}`, and only such a bash can give up a command and live on. So either both end the command or neither does, and going on past a missing variable [can delete files](bugs/the-shell-goes-on-past-an-unset-variable.md). Two ways round were tried on a bare bash 5.2. An `eval` around the statement contains both errors, and leaves the same `$?`, `PIPESTATUS`, `$_` and `ERR` trap, so the shell cannot decide afterwards. Wrapping only lines that have `$((` fails for `f $((1+1))`, where `f` has `cd ${NAME:?}`: plain bash stops there, and the wrapped line went on. Neither was kept.
 - **The lines after a `source`, `eval`, `alias` or `shopt`** wait in a shell variable, so unsetting every variable ends the command, and `set -x` shows their text. Quoting each part inside the one before would need no variable, but its length would multiply with each part. That was not built.
 - **`exec >log` lasts for one command.** Keeping it would hide the output of every later command from its agent. Bash parks its own three at 10 to 12 meanwhile, so those are put back too. The others [are kept](bugs/the-shell-forgot-descriptors-and-passed-errors.md).
-- **Agents share the shell's folder.** The manual promises them one shell, and programs rely on one agent setting it up for the others. A warning would need a new field of `Output`. The loss of a shell is told to each agent.

@@ -135,17 +135,19 @@ async def test_tokens_go_with_a_backup_and_are_given_up_only_on_request(
     assert await status_without_a_token(await ready(run("dev", "d"))) == 200
 
 
-async def test_a_token_that_is_changed_while_the_app_loads_stays_changed(run, ready, tmp_path):
+async def test_a_token_that_is_changed_while_the_app_loads_stays_changed(run, ready, until, tmp_path):
     (file := tmp_path / "d/cluster.toml").parent.mkdir()
     file.write_text('app = "../app.py"\n')
     admin.add_tenant(file, "stays", False)
     (tmp_path / "edited").write_text(file.read_text())
     admin.add_tenant(file, "leaves", False)
     with (tmp_path / "app.py").open("a") as app:
-        app.write(
-            "import os\nif os.path.exists('edited'): os.replace('edited', 'd/cluster.toml')\n"
-        )
-    await ready(run("dev", "d"))
+        app.write("import os, time\nopen('loading', 'w').close()\n")
+        app.write("while os.path.exists('edited'): time.sleep(0.01)\n")
+    started = run("dev", "d")
+    await until((tmp_path / "loading").exists)
+    (tmp_path / "edited").replace(file)
+    await ready(started)
     assert list(parse_config(file).tenants) == ["stays"]
 
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 from contextlib import asynccontextmanager, closing
 from functools import partial
 
@@ -9,13 +11,16 @@ import psutil
 import pytest
 
 from stoker.client import AsyncClient
+from stoker.cluster.configuration.configfile import write_config
 from stoker.cluster.configuration.credentials import authority_key_path, secure, tls_files
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import Launch, LocalCluster
 from stoker.cluster.nodes.mounts import Mounts
 from stoker.cluster.nodes.private import fail_if_replaced, private_folders
+from stoker.cluster.nodes.release import noting_release
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.errors import ConfigError
+from stoker.host.execution.forker import AgentForker, WorkerSpec
 from stoker.net.tls import client_context
 from tests.sandbox.rig import forker_of
 from tests.sandbox.test_budgets import wake_ups
@@ -290,3 +295,47 @@ async def test_a_user_namespace_changes_no_right_over_files(tmp_path):
     expected = (await outside.communicate())[0].decode()
     async with running(layout(tmp_path), WITHOUT_SYS_ADMIN) as (_, ask):
         assert await ask("by_shell", script=script) == expected
+
+
+TELLS = """
+with open({log!r}, "a") as log:
+    print(os.getpid(), os.path.exists({secret!r}), file=log)
+"""
+
+
+@pytest.mark.parametrize("user", USERS)
+async def test_the_import_runs_in_no_node_and_sees_none_of_its_files(user, tmp_path):
+    log, secret = tmp_path / "imports", tmp_path / "data/own name.toml"
+    config = layout(tmp_path, TELLS.format(log=str(log), secret=str(secret)))
+    async with running(config, USERS[user]) as (cluster, ask):
+        assert await ask("by_agent", paths=[]) == [] and secret.exists()
+        pids, seen = zip(*map(str.split, log.read_text().splitlines()), strict=True)
+        assert set(seen) == {"False"}
+        assert not {str(child.pid) for child in cluster.children.values()} & set(pids)
+
+
+def test_nor_does_the_import_of_up_or_dev(tmp_path):
+    log, file = tmp_path / "imports", tmp_path / "data/cluster.toml"
+    config = layout(tmp_path, TELLS.format(log=str(log), secret=str(file)))
+    secure(config)
+    write_config(config, file)
+    with noting_release(config.app, file.parent, file) as pools:
+        pid, seen = log.read_text().split()
+        assert (pools, seen) == ([], "False") and int(pid) != os.getpid()
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"), [("1 / 0", "ZeroDivisionError"), ("os._exit(7)", "with code 7")]
+)
+async def test_a_host_says_why_its_app_cannot_be_loaded(line, complaint, tmp_path):
+    forker = AgentForker(WorkerSpec((layout(tmp_path, line).app,)))
+    with closing(forker), pytest.raises(ConfigError, match=complaint):
+        await forker.outline()
+
+
+def test_a_process_that_runs_no_agent_keeps_the_plain_queue():
+    script = (
+        "import asyncio, stoker.cluster.nodes.node; stoker.App('a'); "
+        "assert not hasattr(asyncio.Queue.put_nowait, '__wrapped__')"
+    )
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -13,7 +13,7 @@ from stoker.errors import Unavailable
 
 APP = """
 import pathlib, sys, time, stoker
-while "sandbox" in sys.argv[0] and not pathlib.Path(__file__).with_name("go").exists():
+while "stoker/sandbox/" in sys.argv[0] and not pathlib.Path(__file__).with_name("go").exists():
     time.sleep(0.01)
 app = stoker.App("slow")
 """

@@ -8,6 +8,7 @@ from itertools import count
 import msgspec
 
 from stoker.host.execution.executor import open_executor
+from stoker.host.execution.forker import AgentForker
 from stoker.host.execution.interface import AgentParked, AgentTask, FeedAgent, StartAgent, StopAgent
 from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.workflow.calls import LOOP_RULES, RunStart
@@ -19,7 +20,8 @@ class Core:
         self.events = []
         self.of = defaultdict(list)
         self.version = app.version
-        self.executor = open_executor(app.versions(), self._on_event, self.counters, workers)
+        forker = workers and AgentForker(workers)
+        self.executor = open_executor(app.versions(), self._on_event, self.counters, forker)
         self.then = lambda event: None
         self._changed = asyncio.Event()
         self._numbers = count()

@@ -6,7 +6,8 @@ import pytest
 
 from stoker.cluster.configuration.configfile import parse_config
 from stoker.errors import BadRequest, ConfigError
-from stoker.host.execution import executor, incidents, pool
+from stoker.host.execution import incidents, pool
+from stoker.host.execution.forker import WorkerSpec
 from stoker.host.execution.wire import WorkerKind
 from stoker.workflow.calls import Blocking
 from tests.execution import agents
@@ -77,7 +78,7 @@ async def test_long_runs_of_a_lost_worker_go_on_in_several(core, monkeypatch):
 async def test_a_module_imported_inside_an_agent_is_the_same_in_every_worker(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     (path := tmp_path / "late_helper.py").write_text("EDITION = 1")
-    async with running(agents.app, executor.WorkerSpec((agents.__name__,))) as core:
+    async with running(agents.app, WorkerSpec((agents.__name__,))) as core:
         for lose in (lambda worker: worker, lambda worker: worker.parent(), lambda worker: worker):
             await core.settled(task := core.start("edition", module="late_helper"))
             assert core.result(task) == 1

@@ -2,7 +2,7 @@
 
 import sys
 
-from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.forker import WorkerSpec
 from stoker.workflow.loading import load_app
 from tests.execution.rig import running
 from tests.execution.test_workers import eventually

@@ -12,7 +12,7 @@ import pytest
 
 from stoker.errors import StokerError
 from stoker.host.execution import pool, process, remote, wire
-from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.forker import WorkerSpec
 from stoker.host.execution.interface import AgentParked
 from stoker.workflow.calls import Blocking
 from tests.execution import agents

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.forker import WorkerSpec
 from stoker.workflow.replay import watchdog
 from tests.execution import agents
 from tests.execution.rig import running

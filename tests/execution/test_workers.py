@@ -16,7 +16,7 @@ import pytest
 
 from stoker.errors import BadRequest, StokerError
 from stoker.host.execution import budget, incidents, pool
-from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.forker import WorkerSpec
 from stoker.host.execution.interface import AgentParked, AgentTask, StartAgent
 from stoker.host.execution.wire import WorkerKind
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, OutcomeStatus

@@ -8,7 +8,7 @@ import time
 import pytest
 
 import stoker
-from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.forker import WorkerSpec
 from tests.execution.agents import burn
 from tests.execution.rig import running
 from tests.sandbox.rig import pids_in, sandboxes

@@ -18,7 +18,8 @@ from stoker.host.cluster.presence import Presence
 from stoker.host.cluster.standing import objection_to
 from stoker.host.cluster.stopping import Stopping
 from stoker.host.core import events
-from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.forker import AgentForker
+from stoker.host.execution.outline import Outline
 from stoker.host.moving.cleanup import Cleanup
 from stoker.host.moving.exporter import Exporter
 from stoker.host.moving.plan import plan_in
@@ -51,7 +52,6 @@ from stoker.protocol.messages import Message
 from stoker.protocol.operations import CatchUp, Operation
 from stoker.protocol.signals import Summary
 from stoker.settings import REMOVED_PRIVATE
-from stoker.workflow.calls import Program
 
 TICK_MAX_S = 0.1
 _FROM_CONTROLLERS = frozenset(
@@ -66,9 +66,9 @@ class Host:
     def __init__(
         self,
         ctx: NodeContext,
-        program: Program,
-        builtin: Program | None = None,
-        workers: WorkerSpec | None = None,
+        program: Outline,
+        builtin: Outline | None = None,
+        workers: AgentForker | None = None,
     ) -> None:
         """`builtin` has agents of Stoker's own, which no deploy of the app touches."""
         self._ctx = ctx
@@ -90,7 +90,7 @@ class Host:
         self._presence = Presence(ctx, self._membership, program)
 
         ours = builtin.versions() if builtin else {}
-        self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
+        self._rt = rt = Runtime(ctx, {**program.versions(), **ours}, workers)
         rt.state.code = program.code
         rt.state.previous = frozenset(program.versions()) - {program.version}
         self._space = SpaceMonitor(ctx, lambda *pauses: rt.handle(events.TenantsPaused(*pauses)))
@@ -385,7 +385,7 @@ class Host:
     def _note_private(self, tenants: Iterable[str]) -> None:
         self._rt.state.ever_private |= frozenset(tenants)
 
-    def _program_for(self, agent: str) -> Program:
+    def _program_for(self, agent: str) -> Outline:
         if self._builtin is not None and agent in self._builtin.agent_names():
             return self._builtin
         return self._presence.newest_common_program()

@@ -15,7 +15,8 @@ from stoker.host.core.effects import Append, SendToNode
 from stoker.host.core.fleet import FleetHealth
 from stoker.host.core.machine import BROKEN, HostCore
 from stoker.host.core.state import UNJUDGED_BYTES_MAX, HostState, SessionState, ShardState
-from stoker.host.execution.executor import WorkerSpec, open_executor
+from stoker.host.execution.executor import open_executor
+from stoker.host.execution.forker import AgentForker
 from stoker.host.execution.interface import (
     AgentParked,
     AgentRan,
@@ -25,6 +26,7 @@ from stoker.host.execution.interface import (
     StartAgent,
     StopAgent,
 )
+from stoker.host.execution.outline import Outline
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Item
@@ -32,7 +34,6 @@ from stoker.policy import failsafe
 from stoker.protocol.direct import private_shard
 from stoker.protocol.requests import Span
 from stoker.protocol.steps import Done
-from stoker.workflow.calls import Program
 
 _FLUSH = events.Flush()
 _REQUESTS = (
@@ -53,8 +54,8 @@ class Runtime:
     def __init__(
         self,
         ctx: NodeContext,
-        programs: Mapping[str, Program],
-        workers: WorkerSpec | None = None,
+        programs: Mapping[str, Outline],
+        workers: AgentForker | None = None,
     ) -> None:
         """`programs` is by version."""
         self.config = ctx.cluster

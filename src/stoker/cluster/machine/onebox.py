@@ -17,7 +17,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stoker.cluster.admin import pools_of, restore_backup
+from stoker.cluster.admin import restore_backup
 from stoker.cluster.configuration.configfile import (
     absolute_app,
     editing,
@@ -52,6 +52,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
 from stoker.net.ports import LOOPBACK
 from stoker.standins.server import FleetSpec, Served, serving
+from stoker.workflow.loading import search_beside
 
 Say = Callable[[str], None]
 
@@ -80,22 +81,23 @@ class StartOptions:
 
 
 def run(
-    command: Callable[[StartOptions, Say], Coroutine[None, None, None]],
+    command: Callable[[StartOptions, list[str], Say], Coroutine[None, None, None]],
     options: StartOptions,
     say: Say,
 ) -> None:
-    """Run `up` or `dev` with the folder locked. The app is imported before the event loop starts,
-    since an import may run a loop of its own, or change the working directory."""
-    started_in = Path.cwd()
-    with folder.locked(options.data), noting_release(options.app, options.data):
-        os.chdir(started_in)
-        runtime.run(command(options, say))
+    """Run `up` or `dev` with the folder locked."""
+    search_beside(options.app)  # A policy may lie there.
+    with (
+        folder.locked(options.data),
+        noting_release(options.app, options.data, options.file) as pools,
+    ):
+        runtime.run(command(options, pools, say))
 
 
-async def up(options: StartOptions, say: Say) -> None:
+async def up(options: StartOptions, pools: list[str], say: Say) -> None:
     """Run each node as its own process, until cancelled."""
     find_etcd()
-    async with _configured(options, say, embedded=False) as config:
+    async with _configured(options, pools, say, embedded=False) as config:
         # A node that restarts must not apply edits that are meant for the next start.
         cluster = LocalCluster(config, file="cluster.running.toml")
         say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
@@ -128,9 +130,9 @@ async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> N
                 cluster.start(name)
 
 
-async def dev(options: StartOptions, say: Say) -> None:
+async def dev(options: StartOptions, pools: list[str], say: Say) -> None:
     """Run every part in this process until cancelled."""
-    async with _configured(options, say, embedded=True) as config:
+    async with _configured(options, pools, say, embedded=True) as config:
         say(f"The ledger has one replica, in {options.data}. `stoker up` runs three.")
         await _open_data(options, config, say)
         url = f"{'https' if config.tls else 'http'}://{config.nodes[0].http}"
@@ -177,11 +179,10 @@ def _refuse_standins(served: ServedWith, config: ClusterConfig) -> None:
 
 @contextlib.asynccontextmanager
 async def _configured(
-    options: StartOptions, say: Say, embedded: bool
+    options: StartOptions, pools: list[str], say: Say, embedded: bool
 ) -> AsyncIterator[ClusterConfig]:
     """Stand-ins serve for the length of the block."""
     async with contextlib.AsyncExitStack() as stack:
-        pools = pools_of(options.app)  # What is slow comes before the file is read.
         backup = summarise(options.restore) if options.restore else None
         with editing(options.file):
             document = _document(options.file)

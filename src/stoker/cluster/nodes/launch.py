@@ -1,6 +1,5 @@
 """Runs whichever node or ledger member a name stands for."""
 
-from contextlib import chdir
 from pathlib import Path
 
 from stoker.cluster.configuration.configfile import read_config
@@ -19,11 +18,8 @@ def run_named(path: Path, name: str, embedded: bool = False) -> None:
     check_machine(config, name)
     if nodes := [node for node in config.nodes if embedded or node.name == name]:
         # A supervisor is spared these imports.
-        from stoker.cluster.nodes.node import pinned_app, run_nodes
+        from stoker.cluster.nodes.node import run_nodes
 
-        if any(node.role == "host" for node in nodes):
-            with chdir(Path.cwd()):  # An import may change folder, or run a loop of its own.
-                pinned_app(config.app)
         runtime.run(run_nodes(config, nodes, file=path))
     else:
         ledger, member = find_member(config, name)

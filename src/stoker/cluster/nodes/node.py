@@ -6,7 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable
-from functools import cache, partial
+from functools import partial
 from math import inf
 from pathlib import Path
 
@@ -32,7 +32,8 @@ from stoker.engines import open_engine
 from stoker.gateway import agent as gateway_agent
 from stoker.gateway.ids import SPARES_KEY
 from stoker.gateway.routes import mount
-from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.forker import AgentForker, WorkerSpec
+from stoker.host.execution.outline import AppOutline
 from stoker.host.node import Host
 from stoker.ledger import large_values
 from stoker.ledger.etcd import EtcdLedger
@@ -47,10 +48,7 @@ from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
 from stoker.system.hugepages import keep_on_huge_pages
 from stoker.system.stopping import STOP_S, wait_while
-from stoker.workflow.app import App
-from stoker.workflow.filestore import nameless_file
 from stoker.workflow.loading import search_beside
-from stoker.workflow.sources import Sources
 
 log = logging.getLogger(__name__)
 
@@ -77,7 +75,10 @@ async def run_nodes(
         if mounts := Mounts(hidden) if hidden else None:
             tasks.create_task(mounts.run())
             tasks.create_task(fail_if_replaced(hidden))
-        search_beside(config.app)  # A policy may lie there, and not every node loads the app.
+        search_beside(config.app)  # A policy may lie there, and no node loads the app itself.
+        apps = {
+            it.name: await _load_app(config, it, hidden, stack) for it in nodes if it.role == "host"
+        }
         warnings: dict[str, str] = {}
         cluster, founders = await join(config, nodes, ledgers, warnings)
         identity = await until_answered(partial(read_key, ledger, IDENTITY_KEY)) or b""
@@ -123,7 +124,7 @@ async def run_nodes(
                 note.follow(ctx.tenants)
                 tasks.create_task(note.keep_saving())
             ctx.tenants.follow(membership.settings)
-            if part := _start(ctx, tasks, stack, draining):
+            if part := _start(ctx, apps.get(node.name), tasks, stack, draining):
                 with_app.append(part)
             log.debug("started", extra={"incarnation": incarnation, "address": node.address})
         hosts = [part for part in with_app if isinstance(part, Host)]
@@ -175,25 +176,30 @@ def _has_workers(node: NodeConfig) -> bool:
     return node.role == "host" or any(each.pool == SANDBOX_POOL for each in node.instances)
 
 
-@cache
-def pinned_app(spec: str) -> App:
-    """A host runs the app's code too."""
-    return Sources(nameless_file()).load(spec)
+async def _load_app(
+    config: ClusterConfig,
+    node: NodeConfig,
+    hidden: tuple[str, ...],
+    stack: contextlib.AsyncExitStack,
+) -> tuple[AppOutline, AgentForker]:
+    forker = AgentForker(WorkerSpec((config.app, gateway_agent.__name__), node.name, hidden))
+    stack.callback(forker.close)
+    return await forker.outline(), forker
 
 
 def _start(
     ctx: NodeContext,
+    app: tuple[AppOutline, AgentForker] | None,
     tasks: asyncio.TaskGroup,
     stack: contextlib.AsyncExitStack,
     draining: list[Host | InstanceNode],
 ) -> Host | NodeSandboxes | None:
     """Returns the part of the node that runs the app, if it has one. A node that can be drained
-    is added to `draining`."""
+    is added to `draining`. Only a host has an `app`."""
     host = sandboxes = None
-    if ctx.node.role == "host":
-        name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
-        workers = WorkerSpec(apps, name, ctx.hidden)
-        host = Host(ctx, pinned_app(ctx.cluster.app), gateway_agent.app, workers)
+    if app is not None:
+        outline, forker = app
+        host = Host(ctx, outline, gateway_agent.app, forker)
         stack.push_async_callback(host.close)
         tasks.create_task(host.run())
         draining.append(host)

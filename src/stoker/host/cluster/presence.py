@@ -8,17 +8,17 @@ from math import inf
 from stoker.context import NodeContext
 from stoker.host.cluster.adoption import RETURNING_S
 from stoker.host.cluster.heartbeat import HeartbeatMonitor
+from stoker.host.execution.outline import Outline
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.limits import SILENCE_S
 from stoker.membership import EnrolledNode, Membership
-from stoker.workflow.calls import Program
 
 RETIRE_AFTER_S, RETIRE_CHECK_S = 600.0, 5.0
 """A drained node that is silent for this long leaves the membership, and nobody calls it again."""
 
 
 class Presence:
-    def __init__(self, ctx: NodeContext, membership: Membership, program: Program) -> None:
+    def __init__(self, ctx: NodeContext, membership: Membership, program: Outline) -> None:
         self._ctx = ctx
         self._membership = membership
         self._program = program
@@ -64,7 +64,7 @@ class Presence:
         pools = {instance.pool for member in others for instance in member.instances}
         return gone.role != "global" and all(each.pool in pools for each in gone.instances)
 
-    def newest_common_program(self) -> Program:
+    def newest_common_program(self) -> Outline:
         """During a rolling deploy, new sessions wait for the last node to have the code. A node
         that has only just gone silent may come back as it was, so it still counts. One that this
         host has never heard does not: its entry may be that of a process that is long gone."""

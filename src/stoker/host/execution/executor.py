@@ -5,9 +5,11 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
+from typing import cast
 
 from stoker.errors import BadRequest, Unavailable, error_for
 from stoker.host.execution import wire
+from stoker.host.execution.forker import AgentForker
 from stoker.host.execution.incidents import Incidents
 from stoker.host.execution.interface import (
     AgentTask,
@@ -18,27 +20,26 @@ from stoker.host.execution.interface import (
     StopAgent,
 )
 from stoker.host.execution.local import LocalExecutor
-from stoker.host.execution.pool import AgentWorkerPool, WorkerSpec
+from stoker.host.execution.outline import Outline
+from stoker.host.execution.pool import AgentWorkerPool
 from stoker.host.execution.process import Loss
 from stoker.host.execution.remote import LOSSES_MAX, RemoteCheck, RemoteRun, place_for
 from stoker.host.execution.slices import Slices
 from stoker.host.execution.wire import WorkerKind
 from stoker.workflow.calls import Program
 
-__all__ = ["WorkerSpec", "open_executor"]
-
 _CHECK_TRIES_MAX = 20
 
 
 def open_executor(
-    programs: Mapping[str, Program],
+    programs: Mapping[str, Outline],
     on_event: OnEvent,
     counters: Counter[str],
-    workers: WorkerSpec | None = None,
+    workers: AgentForker | None = None,
 ) -> Executor:
-    """`programs` is by version. A simulation has no `workers`."""
+    """`programs` is by version. A simulation has no `workers`, and gives whole programs."""
     if workers is None:
-        return LocalExecutor(programs, on_event, counters)
+        return LocalExecutor(cast(Mapping[str, Program], programs), on_event, counters)
     return AgentExecutor(programs, on_event, counters, workers)
 
 
@@ -47,10 +48,10 @@ class AgentExecutor(Slices):
 
     def __init__(
         self,
-        programs: Mapping[str, Program],
+        programs: Mapping[str, Outline],
         on_event: OnEvent,
         counters: Counter[str],
-        workers: WorkerSpec,
+        workers: AgentForker,
     ) -> None:
         super().__init__(time.perf_counter, time.thread_time)  # uvloop's clock is too coarse.
         self._programs, self._on_event, self._counters = programs, on_event, counters
@@ -96,10 +97,6 @@ class AgentExecutor(Slices):
                 self.incidents.expire()
 
     async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
-        program = self._programs[version]
-        if agent not in program.agent_names():
-            return program.check_args(agent, args)
-
         async def attempt(place: WorkerKind) -> wire.Report | Loss:
             return await RemoteCheck(self.pool, tenant, agent).run(
                 self.pool.choose(tenant, agent, place),

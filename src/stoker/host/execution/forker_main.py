@@ -1,5 +1,5 @@
-"""The process that forks a host's agent workers. It loads the app when its host does, so that
-workers run the host's code even if the files are replaced later, and start in milliseconds."""
+"""The process that forks a host's agent workers. It loads the app as its host starts, so that
+workers run that code even if the files are replaced later, and start in milliseconds."""
 
 import faulthandler
 import gc
@@ -17,11 +17,13 @@ from io import TextIOWrapper
 from logging.handlers import QueueListener
 from typing import NoReturn, cast
 
+import msgspec
 import uvloop
 from xxhash import xxh3_64_hexdigest
 
 from stoker.errors import StokerError
 from stoker.host.execution import wire
+from stoker.host.execution.outline import AppOutline
 from stoker.host.execution.priority import give_way
 from stoker.host.execution.wire import WorkerKind
 from stoker.host.execution.worker import AgentWorker, Apps
@@ -32,14 +34,19 @@ from stoker.workflow.calls import Program
 from stoker.workflow.sources import Sources
 
 
-def _load(specs: list[str], sources: Sources) -> Apps:
+def _load(specs: list[str], sources: Sources, outline_fd: int | None) -> Apps:
+    """The file gets the first app's outline, or why it has none."""
     programs: dict[str, Program] = {}
     problem = "its files have changed"
     for spec in specs:
         try:
-            programs |= sources.load(spec).versions()
+            programs |= (app := sources.load(spec)).versions()
         except StokerError as error:
             problem = wire.text(error)
+        if outline_fd is not None:
+            with open(outline_fd, "wb") as file:
+                file.write(msgspec.msgpack.encode(AppOutline.of(app) if programs else problem))
+            outline_fd = None
     return Apps(programs, problem)
 
 
@@ -104,6 +111,7 @@ def main(
     code: str,
     imports_fd: int,
     hidden: list[str],
+    outline_fd: int | None,
 ) -> None:
     """`code` is the `_digest_of` that it must find, or empty for a host's first forker."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
@@ -114,7 +122,7 @@ def main(
     faulthandler.enable()
     control, forker = socket.socket(fileno=control_fd), os.getpid()
     control.set_inheritable(False)
-    apps = _load(specs, Sources(imports_fd))
+    apps = _load(specs, Sources(imports_fd), outline_fd)
     control.sendall((digest := _digest_of(apps)).encode())
     if code not in ("", digest):
         signal.pause()  # Until its host has read that, and ends.

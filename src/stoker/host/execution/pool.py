@@ -6,26 +6,21 @@ See journal/agents-in-workers.md.
 """
 
 import asyncio
-import json
 import logging
 import os
-import socket
-import subprocess
 import sys
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
 from itertools import count
 from math import inf
 from operator import attrgetter
 
 from stoker.errors import StokerError
+from stoker.host.execution.forker import AgentForker
 from stoker.host.execution.incidents import Incidents
-from stoker.host.execution.process import LOOK_S, ForkerProcess, Loss, WorkerJob, WorkerProcess
+from stoker.host.execution.process import LOOK_S, Loss, WorkerJob, WorkerProcess
 from stoker.host.execution.wire import WorkerKind
-from stoker.system.parent_death import dying_with_parent
-from stoker.workflow.filestore import nameless_file
 
 log = logging.getLogger(__name__)
 
@@ -53,76 +48,12 @@ FORKER_KILLS_MAX = 10
 they load the app."""
 
 
-@dataclass(frozen=True, slots=True)
-class WorkerSpec:
-    """How to start the processes that run agents."""
-
-    apps: tuple[str, ...]
-    """As `load_app` takes them: the user's app, and Stoker's own."""
-    node: str = "host"
-    """The name in their logs."""
-    hidden: tuple[str, ...] = ()
-    """The folders that they must not read."""
-
-
-class _AgentForker:
-    """The host's end of `forker_main`."""
-
-    def __init__(self, spec: WorkerSpec) -> None:
-        self._spec = spec
-        self._imports: int | None = None
-        self.code = ""
-        """The digest of the apps that the first one loaded."""
-        self.started: asyncio.Queue[ForkerProcess] = asyncio.Queue()
-        """Each new one, with a copy of its connection, from which to read its digest."""
-        self._running: ForkerProcess | None = None
-
-    @property
-    def is_gone_for_good(self) -> bool:
-        return self._running is None and not os.path.exists(sys.executable)
-
-    def connect(self) -> ForkerProcess:
-        """Start it, unless it is running."""
-        if self._running is None or self._running.process.poll() is not None:
-            self.stop()
-            ours, theirs = socket.socketpair()
-            ours.setblocking(False)
-            with theirs:
-                spec = self._spec
-                self._imports = self._imports or nameless_file()
-                fds = theirs.fileno(), self._imports
-                given = fds[0], spec.node, spec.apps, sys.path, self.code, fds[1], spec.hidden
-                settings = json.dumps(given)
-                command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
-                process = subprocess.Popen(
-                    dying_with_parent(command), stdin=subprocess.DEVNULL, pass_fds=fds
-                )
-            self._running = ForkerProcess(process, ours)
-            self.started.put_nowait(ForkerProcess(process, ours.dup()))
-        return self._running
-
-    def close(self) -> None:
-        self.stop()
-        if self._imports is not None:
-            os.close(self._imports)
-            self._imports = None
-
-    def stop(self) -> None:
-        if self._running is not None:
-            (process, control), self._running = self._running, None
-            control.close()
-            process.kill()
-            process.wait()
-        while not self.started.empty():
-            self.started.get_nowait().control.close()
-
-
 class AgentWorkerPool:
     """`on_reports` is called after jobs have been given a batch of reports."""
 
     def __init__(
         self,
-        spec: WorkerSpec,
+        forker: AgentForker,
         incidents: Incidents,
         counters: Counter[str],
         on_reports: Callable[[], None],
@@ -134,7 +65,7 @@ class AgentWorkerPool:
         self.chat_readers: set[str] = set()
         """The agents that have been seen to read their chats, and so keep their messages."""
         self._numbers = count(1)
-        self._forker = _AgentForker(spec)
+        self._forker = forker
         self._on_reports = on_reports
         self._stranded: dict[WorkerJob, None] = {}
         self._alarm: asyncio.TimerHandle | None = None
@@ -245,10 +176,10 @@ class AgentWorkerPool:
             forker.connect()
         except OSError:
             self.ready = True
+        if forker.code:  # It was started before the host.
+            self._on_loaded(forker.code)
         while True:
-            code, started = "", await forker.started.get()
-            with started.control as control, suppress(OSError):
-                code = (await asyncio.get_running_loop().sock_recv(control, 64)).decode()
+            code, started = await forker.next_loaded()
             kills = kills + 1 if not code and await started.was_killed() else 0
             if kills >= FORKER_KILLS_MAX:
                 raise StokerError(
@@ -260,9 +191,12 @@ class AgentWorkerPool:
                     "the process that starts this host's agent workers was lost, and another "
                     "could not load the app as that one had. Start the host again"
                 )
-            forker.code, self.ready = forker.code or code, True
-            if code and not self.workers:
-                self._add(None, WorkerKind.ORDINARY)
+            self._on_loaded(code)
+
+    def _on_loaded(self, code: str) -> None:
+        self._forker.code, self.ready = self._forker.code or code, True
+        if code and not self.workers:
+            self._add(None, WorkerKind.ORDINARY)
 
     async def _watch(self) -> None:
         while await self._overdue.wait():

@@ -26,6 +26,7 @@ from stoker.host.core import events
 from stoker.host.core.backlog import POLL_WAITED_S, REQUEST_WAITED_S
 from stoker.host.core.state import SessionState
 from stoker.host.dry_replay import replay_dry
+from stoker.host.execution.outline import Outline
 from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.admission import AdmissionControl
@@ -55,7 +56,7 @@ from stoker.policy.interface import root_for
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import id_in
 from stoker.settings import Tenants
-from stoker.workflow.calls import LOOP_RULES, ChatState, Program
+from stoker.workflow.calls import LOOP_RULES, ChatState
 from stoker.workflow.rules import CONTRACT_RULES
 
 COMMIT_WAIT_S = 5.0
@@ -86,7 +87,7 @@ class SessionService:
         self,
         runtime: Runtime,
         admission: AdmissionControl,
-        program_for: Callable[[str], Program],
+        program_for: Callable[[str], Outline],
         peers: Peers,
         tenants: Tenants,
         live: LivePusher,

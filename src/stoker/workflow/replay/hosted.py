@@ -6,7 +6,7 @@ from stoker.workflow.calls import Blocking, CallKind, Parked, RunStart
 from stoker.workflow.replay.alarms import Alarms
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.pending import PendingCalls
-from stoker.workflow.replay.queues import Queued
+from stoker.workflow.replay.queues import Queued, watch_queues
 from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, Blocked
 
 
@@ -19,6 +19,7 @@ class HostedLoop(AgentLoop):
         self.pending = PendingCalls(self, start.first_index)
         self.queued: Queued | None = None
         """None until the agent has put a message in a queue."""
+        watch_queues()
         self._alarms = Alarms()
         self._abandoned: Parked | None = None
 

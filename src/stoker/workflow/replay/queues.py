@@ -6,7 +6,7 @@ It cannot hand them on, since the agent may have acted on them too. So it parks.
 import asyncio
 import sys
 from collections import deque
-from functools import wraps
+from functools import cache, wraps
 from itertools import count
 from traceback import walk_stack
 from types import FrameType
@@ -138,5 +138,9 @@ def _get_nowait(self: asyncio.Queue[Any]) -> Any:
     return item
 
 
-asyncio.Queue.__init__, asyncio.Queue.get_nowait = _init, _get_nowait  # type: ignore[method-assign]
-asyncio.Queue.put_nowait, asyncio.Queue.put = _put_nowait, _put  # type: ignore[method-assign]
+@cache
+def watch_queues() -> None:
+    """It doubles the cost of every queue in the process, so it waits for the first agent."""
+    queue: Any = asyncio.Queue
+    queue.__init__, queue.get_nowait = _init, _get_nowait
+    queue.put_nowait, queue.put = _put_nowait, _put
