@@ -1,6 +1,6 @@
 """The blob store on three local members, beside what the disk and the loopback alone can do.
 
-python benchmarks/blob_store.py [--tls] [sizes] [written] [faults] [crowd]
+python benchmarks/blob_store.py [--tls] [sizes] [written] [faults] [crowd] [files] [copy]
 """
 
 import asyncio
@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 from functools import partial
-from itertools import count
+from itertools import chain, count
 from multiprocessing import get_context
 from random import Random
 
@@ -23,6 +23,7 @@ import psutil
 import uvloop
 
 from stoker.blobs.interface import BlobsUnavailable
+from stoker.blobs.messages import Delete, DescribeBlobs, PutBlob
 from stoker.blobs.names import name_blob
 from stoker.blobs.wire import RemoteMember
 from stoker.cluster.configuration import credentials
@@ -30,6 +31,7 @@ from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.member_blobs import remote_members
 
 SERIALS, RNG, NOISE = count(), Random(1), os.urandom(32 << 20)
 VICTIM = "ledger-0-2"
@@ -132,7 +134,16 @@ async def written(cluster, store):
             print(f"{label}, {at_once} to a call: writes {ratio:.2f} times; {rate:.0f} blobs/s")
 
 
-async def faults(cluster, store):
+async def copy(cluster, store):
+    """The faults, with five times the blobs, beside one process that copies them and syncs once."""
+    await faults(cluster, store, 300)
+    began = time.time()
+    shutil.copytree(cluster.data / "lost" / "blobs", cluster.data / "plain")
+    os.sync()
+    print(f"a plain copy of what it had lost: {time.time() - began:.1f} s")
+
+
+async def faults(cluster, store, hundreds=60):
     """150 writes and 150 reads a second, which do not wait for each other."""
     names, puts, gets = [], [], []
 
@@ -157,7 +168,7 @@ async def faults(cluster, store):
             await asyncio.sleep(0.1)
         print(f"it copied {state.copied:,} blobs, and holds {state.used_bytes / 1e6:.0f} MB")
 
-    for _ in range(60):
+    for _ in range(hundreds):
         await store.put(new := {k: v for _ in range(100) for k, v in blob(uneven_size()).items()})
         names.extend(new)
     async with asyncio.TaskGroup() as tasks:
@@ -171,6 +182,54 @@ async def faults(cluster, store):
         cluster.start(VICTIM)
         await phase("back empty", caught_up())
         loading.cancel()
+
+
+def put_files(config, seconds, deletes):
+    """One busy host's writes of 20 KB to the first member. It may delete as many as it writes."""
+
+    async def run():
+        until, times, names = time.time() + seconds, [], []
+        member = min(remote_members(config.ledgers[0], config.tls), key=lambda it: it.name)
+        incarnation = (await member.call(DescribeBlobs())).state.incarnation
+
+        async def keep_putting():
+            while time.time() < until:
+                data = NOISE[:20_000]
+                name = name_blob(RNG.randrange(4096), f"{os.getpid()}.{next(SERIALS)}", data)
+                assert not (await timed(times, member.call(PutBlob(blobs={name: data})))).error
+                names.append(name)
+                if deletes and len(names) % 50 == 0:
+                    await member.call(Delete(names[-50:], incarnation))
+
+        await asyncio.gather(*(keep_putting() for _ in range(16)))
+        return times
+
+    return uvloop.run(run())
+
+
+def write_plain_files(folder, seconds):
+    until = time.time() + seconds
+    for done in count():
+        if time.time() > until:
+            return done
+        write_synced(folder / str(done % 4096) / f"{os.getpid()}.{done}", NOISE[:20_000])
+
+
+async def files(cluster, store):
+    """One member alone, beside eight processes that write and sync plain files."""
+    for name in cluster.members[1:]:
+        cluster.signal(name, signal.SIGSTOP)  # or they would copy from it
+    for shard in range(4096):
+        (cluster.data / "plain" / str(shard)).mkdir(parents=True)
+    with get_context("spawn").Pool(8) as pool:
+        pool.starmap(put_files, [(cluster.config, 6, False)] * 8)  # It makes the folders.
+        for deletes in False, True:
+            times = [*chain(*pool.starmap(put_files, [(cluster.config, 6, deletes)] * 8))]
+            print(f"{len(times) / 6:.0f} files/s{' with deletions' * deletes}: {spread(times)}")
+        plain = sum(pool.starmap(write_plain_files, [(cluster.data / "plain", 6)] * 8))
+        print(f"{plain / 6:.0f} plain files/s")
+    for name in cluster.members[1:]:
+        cluster.signal(name, signal.SIGCONT)
 
 
 def compute(seconds):
@@ -259,7 +318,7 @@ async def crowd(cluster, store, sessions=1700, limit_s=40):
 
 
 async def main(words):
-    for part in (sizes, written, faults, crowd):
+    for part in (sizes, written, faults, crowd, files, copy):
         if part.__name__ in words or words <= {"--tls"}:
             with tempfile.TemporaryDirectory() as folder:
                 config = plan(ClusterConfig(app="unused", data=folder))

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import asynccontextmanager
+from itertools import chain, islice
 
 from stoker.blobs.interface import BlobsFull, BlobsUnavailable, Names
 from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Request, unwrapped
@@ -36,16 +37,17 @@ def batches(names: Iterable[str], scale: int = 1) -> Iterator[list[str]]:
         yield batch
 
 
-async def in_batches(names: Iterable[str], handle: Callable[[Names], Awaitable[None]]) -> None:
-    waiting = list(batches(names))[::-1]
-    if len(waiting) == 1:
-        return await handle(waiting[0])
+async def in_batches(waiting: Iterator[Names], handle: Callable[[Names], Awaitable[None]]) -> None:
+    """Handle a few at a time. Each is drawn only when its turn comes."""
 
-    async def work() -> None:
-        while waiting:
-            await handle(waiting.pop())
+    async def work(first: Names) -> None:
+        for batch in chain([first], waiting):
+            await handle(batch)
 
-    workers = [asyncio.create_task(work()) for _ in waiting[:_BATCHES_AT_ONCE]]
+    firsts = list(islice(waiting, _BATCHES_AT_ONCE))
+    if len(firsts) == 1:
+        return await handle(firsts[0])
+    workers = [asyncio.create_task(work(first)) for first in firsts]
     try:
         await asyncio.gather(*workers)
     finally:

@@ -27,6 +27,9 @@ class Files(Protocol):
 
     def read(self, path: str) -> bytes: ...
 
+    def uncache(self, path: str) -> None:
+        """Let the file's pages leave memory."""
+
     def size(self, path: str) -> int: ...
 
     def remove(self, path: str) -> None: ...
@@ -53,11 +56,10 @@ class DiskFiles:
     def write(self, path: str, data: bytes) -> None:
         flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
         self._unsynced[path] = descriptor = os.open(f"{self._root}/{path}", flags, 0o600)
-        with open(descriptor, "wb", closefd=False) as file:
-            file.write(data)
-            file.flush()
-            if sys.platform == "linux":  # Starts the disk on it, so that several syncs overlap.
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        left = memoryview(data)
+        while left:  # A buffered file would make three more system calls.
+            left = left[os.write(descriptor, left) :]
+        _drop_pages(descriptor)  # Starts the disk on it, so that several syncs overlap.
 
     def sync(self, path: str) -> None:
         if not path:
@@ -76,6 +78,10 @@ class DiskFiles:
         with open(f"{self._root}/{path}", "rb", buffering=0) as file:
             return file.readall()
 
+    def uncache(self, path: str) -> None:
+        with open(f"{self._root}/{path}", "rb", buffering=0) as file:
+            _drop_pages(file.fileno())
+
     def size(self, path: str) -> int:
         return os.stat(f"{self._root}/{path}").st_size
 
@@ -88,3 +94,8 @@ class DiskFiles:
         disk = os.statvfs(self._root if self._root.exists() else self._root.parent)
         has_inodes = not disk.f_files or disk.f_favail > _SPARE_INODES
         return disk.f_bavail * disk.f_frsize if has_inodes else 0
+
+
+def _drop_pages(descriptor: int) -> None:
+    if sys.platform == "linux":
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)

@@ -17,8 +17,9 @@ class Index:
         self.digests = [0] * BUCKETS
         """Each bucket's digest: the exclusive or of its names' hashes."""
         self.size_bytes = 0
-        self._buckets: defaultdict[int, dict[str, None]] = defaultdict(dict)
-        self._shards: defaultdict[int, dict[str, None]] = defaultdict(dict)
+        self._buckets: defaultdict[int, dict[str, int]] = defaultdict(dict)
+        """Each name's generation, which is higher for newer ones."""
+        self._shards: defaultdict[int, dict[str, int]] = defaultdict(dict)
 
     def __contains__(self, name: str) -> bool:
         return name in self._buckets.get(_hash(name) % BUCKETS, ())
@@ -29,17 +30,17 @@ class Index:
     def __len__(self) -> int:
         return sum(map(len, self._shards.values()))
 
-    def add(self, name: str) -> None:
+    def add(self, name: str, generation: int = 0) -> None:
         if name not in self:
             for group in self._count(name, 1):
-                group[name] = None
+                group[name] = generation
 
     def discard(self, name: str) -> None:
         if name in self:
             for group in self._count(name, -1):
                 del group[name]
 
-    def _count(self, name: str, sign: int) -> tuple[dict[str, None], ...]:
+    def _count(self, name: str, sign: int) -> tuple[dict[str, int], ...]:
         parsed, hashed = parse_name(name), _hash(name)
         self.digests[hashed % BUCKETS] ^= hashed
         self.size_bytes += sign * parsed.size
@@ -52,14 +53,14 @@ class Index:
         """The first name that was added to each shard."""
         return [next(iter(names)) for names in self._shards.values() if names]
 
-    def differences(self, digests: Sequence[int], start: int) -> tuple[list[str], int]:
-        """A page of the names in the buckets that differ, and the bucket to go on from."""
-        names: list[str] = []
+    def differences(self, digests: Sequence[int], start: int) -> tuple[dict[str, int], int]:
+        """A page of the buckets that differ, and the bucket to go on from."""
+        names: dict[str, int] = {}
         for bucket in range(start, BUCKETS):
             if len(names) >= _PAGE_NAMES:
                 return names, bucket
             if digests[bucket] != self.digests[bucket]:
-                names += self._buckets.get(bucket, ())
+                names |= self._buckets.get(bucket, {})
         return names, BUCKETS
 
 

@@ -19,6 +19,8 @@ class PutBlob(BlobMessage, tag="Put"):
 
 class Get(BlobMessage):
     names: list[str]
+    background: bool = False
+    """It is for a copy or a check, and gives way to live work."""
 
 
 class List(BlobMessage):
@@ -70,6 +72,8 @@ class BlobAnswer(BlobMessage, tag="Answer"):
     state: MemberState | None = None
     error: str = ""
     full: bool = False
+    generations: list[int] = []
+    """For each of a comparison's `names`. A newer blob has a higher one."""
     read_errors: dict[str, str] = {}
     """By name, for the blobs whose files are there and could not be read."""
 

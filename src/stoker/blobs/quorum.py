@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 
-from stoker.blobs.calls import ask, bytes_moved, in_batches, is_large, member_timeout
+from stoker.blobs.calls import ask, batches, bytes_moved, in_batches, is_large, member_timeout
 from stoker.blobs.detour import Route, routes_to
 from stoker.blobs.interface import (
     BlobMissing,
@@ -77,11 +77,11 @@ class QuorumBlobs:
             request = PutBlob(use_reserve, blobs={name: blobs[name] for name in names})
             await self._from_majority(partial(ask, request=request), bytes_moved(request))
 
-        await in_batches(blobs, write)
+        await in_batches(batches([*blobs]), write)
 
     async def get(self, names: Sequence[str]) -> list[bytes]:
         found: dict[str, bytes] = {}
-        await in_batches(dict.fromkeys(names), partial(self._read, found))
+        await in_batches(batches(dict.fromkeys(names)), partial(self._read, found))
         return [found[name] for name in names]
 
     async def _read(self, found: dict[str, bytes], wanted: Names) -> None:

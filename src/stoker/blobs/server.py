@@ -5,12 +5,14 @@ It needs no admission after an empty or old disk, since a missing copy is never 
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Protocol, TypeVar
 
-from stoker.blobs.calls import ask, batches, bytes_moved, in_batches
+from stoker.blobs.calls import ask, batches, bytes_moved
+from stoker.blobs.copying import Copier
+from stoker.blobs.groups import GroupCommit
 from stoker.blobs.index import BUCKETS
 from stoker.blobs.interface import KEEP_S, BlobsUnavailable, MemberState
 from stoker.blobs.messages import (
@@ -46,6 +48,9 @@ _REMEMBER_S = 1200.0
 SCRUB_EVERY_S = 86_400.0
 _SCRUB_BYTES_PER_S = 8e6
 _SCRUB_BLOBS_PER_S = 200
+_SLOW_WRITE_S, _SLOW_BYTES_PER_S = 0.05, 50e6
+"""While live writes take longer than this, copies to another member rest as long as they read."""
+_RECENT_S = _REST_S_MAX = 1.0
 
 
 class Offload(Protocol):
@@ -78,6 +83,11 @@ class BlobServer:
         self._copied_after: dict[str, int] = {}
         """By member: the store's `damage_found` as the last whole copy from it began."""
         self._listing_s = 0.0
+        self._groups = GroupCommit(self._write)
+        self._copier = Copier(store.lacking, self._write_copies)
+        self._deleting = asyncio.Lock()
+        """Deletions only change memory, so a second thread would only take time from writes."""
+        self._slow_until = 0.0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -98,11 +108,14 @@ class BlobServer:
         store, offload = self._store, self._offload
         match request:
             case PutBlob():
-                await offload(partial(store.write, request.blobs, request.use_reserve))
+                due = self._clock() + _SLOW_WRITE_S + bytes_moved(request) / _SLOW_BYTES_PER_S
+                await self._groups.write(request.blobs, request.use_reserve)
+                if self._clock() > due:
+                    self._slow_until = self._clock() + _RECENT_S
             case Get():
                 if bytes_moved(request) > BLOB_BYTES_MAX:
                     raise ValueError(f"a read is limited to {BLOB_BYTES_MAX} bytes")
-                found = await self._read(request.names)
+                found = await self._read(request.names, request.background)
                 errors = {n: why for n in request.names if (why := store.read_errors.get(n))}
                 return BlobAnswer(blobs=found, read_errors=errors)
             case List():
@@ -112,7 +125,9 @@ class BlobServer:
             case Delete():
                 if request.incarnation != self._incarnation:
                     raise ValueError("it has restarted since the deletion was prepared")
-                await offload(partial(store.delete, request.names, self._clock(), request.writes))
+                async with self._deleting:
+                    now = self._clock()
+                    await offload(partial(store.delete, request.names, now, request.writes))
             case Pin():
                 self._pinned_until = self._clock() + KEEP_S
             case DescribeBlobs():
@@ -124,7 +139,8 @@ class BlobServer:
                 return BlobAnswer(state=await offload(self._state))
             case CompareBlobs():
                 compare = partial(store.differences, request.digests, request.start)
-                return BlobAnswer(*await offload(compare))
+                page, next_bucket = await offload(compare)
+                return BlobAnswer([*page], next_bucket, generations=[*page.values()])
             case Relay():
                 return await self._relay(request)
         return BlobAnswer()
@@ -157,13 +173,23 @@ class BlobServer:
             awaited=uncopied if 2 * len(uncopied) >= len(self._peers) else [],
         )
 
-    async def _read(self, names: list[str]) -> dict[str, bytes]:
+    async def _write(self, blobs: Mapping[str, bytes], use_reserve: bool) -> None:
+        await self._offload(partial(self._store.write, blobs, use_reserve))
+
+    async def _write_copies(self, blobs: dict[str, bytes]) -> None:
+        await self._offload(partial(self._store.write, blobs, is_copy=True))
+        self._copied += len(blobs)
+        self._lacking.difference_update(blobs)
+
+    async def _read(self, names: list[str], background: bool) -> dict[str, bytes]:
         """Damage seldom comes alone, so it has everything checked."""
-        before = self._store.damage_found
-        found = await self._offload(partial(self._store.read, names))
+        before, began = self._store.damage_found, self._clock()
+        found = await self._offload(partial(self._store.read, names, background))
         if self._store.damage_found > before:
             self._compare_soon.set()
             self._scrub_soon.set()
+        if background and began < self._slow_until:
+            await asyncio.sleep(min(self._clock() - began, _REST_S_MAX))
         return found
 
     async def _keep_catching_up(self) -> None:
@@ -180,23 +206,30 @@ class BlobServer:
 
     async def _catch_up(self) -> None:
         """One round: copy whatever any other member has, and this one has not deleted."""
-        unheard, left, self._listing_s = [], [], 0.0
-        for peer in self._peers:
-            wanted: list[str] = []
-            damage = self._store.damage_found
-            try:
-                if wanted := await self._compare(peer):
-                    await asyncio.sleep(_ARRIVAL_S)
-                    await self._copy(peer, wanted)
-                self._copied_after[peer.name] = damage
-            except BlobsUnavailable:
-                unheard.append(peer.name)
-            except OSError as error:
-                log.warning("cannot copy blobs from %s: %s", peer.name, error.strerror)
-            left += wanted
+        left, self._listing_s = list[str](), 0.0
+        async with asyncio.TaskGroup() as tasks:
+            heard = {it.name: tasks.create_task(self._copy_from(it, left)) for it in self._peers}
         self._lacking = set(await self._offload(partial(self._take_stock, left)))
-        self._unheard = unheard
+        self._unheard = [name for name, task in heard.items() if not task.result()]
         self._rounds += 1
+
+    async def _copy_from(self, peer: BlobServerLink, left: list[str]) -> bool:
+        """Adds what only the peer had to `left`, and returns whether it answered throughout."""
+        wanted: list[str] = []
+        damage = self._store.damage_found
+        try:
+            if wanted := await self._compare(peer):
+                left += wanted
+                await asyncio.sleep(_ARRIVAL_S)
+                wanted = await self._offload(partial(self._store.lacking, wanted))
+                self._lacking.update(wanted)
+                await self._copier.copy(peer, wanted)
+            self._copied_after[peer.name] = damage
+        except BlobsUnavailable:
+            return False
+        except OSError as error:
+            log.warning("cannot copy blobs from %s: %s", peer.name, error.strerror)
+        return True
 
     def _take_stock(self, wanted: list[str]) -> list[str]:
         """Look for files that have gone or can be read again, and return what it still lacks."""
@@ -206,26 +239,18 @@ class BlobServer:
         return self._store.lacking(wanted)
 
     async def _compare(self, peer: BlobServerLink) -> list[str]:
-        wanted, bucket, began = [], 0, self._clock()
+        """List what the peer has and this member lacks, newest first."""
+        wanted, bucket, began = list[tuple[int, str]](), 0, self._clock()
         while bucket < BUCKETS:
             answer = await ask(peer, CompareBlobs(self._store.digests(), bucket))
             bucket = answer.next_bucket
             if answer.names:
-                wanted += await self._offload(partial(self._store.lacking, answer.names))
+                generations = dict(zip(answer.names, answer.generations, strict=False))
+                lacking = await self._offload(partial(self._store.lacking, answer.names))
+                wanted += ((generations.get(name, 0), name) for name in lacking)
             if bucket < BUCKETS:
                 self._listing_s = max(self._listing_s, self._clock() - began)
-        return wanted
-
-    async def _copy(self, peer: BlobServerLink, wanted: list[str]) -> None:
-        async def copy(batch: list[str]) -> None:
-            found = (await ask(peer, Get(self._store.lacking(batch)))).blobs
-            await self._offload(partial(self._store.write, found))
-            self._copied += len(found)
-            self._lacking.difference_update(found)
-
-        wanted = sorted(await self._offload(partial(self._store.lacking, wanted)))
-        self._lacking.update(wanted)
-        await in_batches(wanted, copy)
+        return [name for _, name in sorted(wanted, reverse=True)]
 
     async def _keep_scrubbing(self) -> None:
         """At the start too, since the disk may have been through anything."""
@@ -237,7 +262,7 @@ class BlobServer:
     async def _scrub(self) -> None:
         asked = self._scrubs_asked
         for batch in batches(await self._offload(self._store.names)):
-            while (answer := await self.answer(Get(batch))).error:  # noqa: ASYNC110
+            while (answer := await self.answer(Get(batch, background=True))).error:  # noqa: ASYNC110
                 await asyncio.sleep(_RETRY_S)  # It is short of memory or descriptors.
             if self._scrubs_asked > asked:  # The next one starts from the first file.
                 return

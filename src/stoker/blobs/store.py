@@ -21,6 +21,9 @@ _ALWAYS_FREE_SHARE = 3 / 4
 """Of the reserve. Even this much of `FREE_BYTES_MIN` lets etcd start."""
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _DRAFT = ".partial"
+_FILE_LOCKS = 256
+_GENERATION_WRITES = 4096
+"""A member that catches up copies the newest generation first, and each one folder by folder."""
 _ABSENT = (FileNotFoundError, NotADirectoryError, IsADirectoryError)
 
 
@@ -35,6 +38,8 @@ class Store:
         self._files = files
         self._reserve_bytes = reserve_bytes
         self._lock = threading.Lock()
+        """For what is in memory. It is never held across a system call."""
+        self._file_locks = [threading.Lock() for _ in range(_FILE_LOCKS)]
         self._held = Index()
         self._damaged = Index()
         """Their files stay until they are replaced or deleted, in case they are the last ones."""
@@ -83,7 +88,13 @@ class Store:
                 self._damaged.add(name)
                 self.damage_found += 1
 
-    def write(self, blobs: Mapping[str, bytes], use_reserve: bool = False) -> None:
+    def _file_lock(self, name: str) -> threading.Lock:
+        """Orders a file's arrival against its erasure. Take it before `_lock`."""
+        return self._file_locks[hash(name) % _FILE_LOCKS]
+
+    def write(
+        self, blobs: Mapping[str, bytes], use_reserve: bool = False, is_copy: bool = False
+    ) -> None:
         """Returns once they would outlast a power cut. Raises `OSError` or `ValueError`."""
         for name, data in blobs.items():
             if parse_name(name).size != len(data) or not is_whole(name, data):
@@ -93,7 +104,7 @@ class Store:
             self._arriving_bytes += size
         try:
             self._make_room(_ALWAYS_FREE_SHARE if use_reserve else 1)
-            self._write_durably(blobs)
+            self._write_durably(blobs, is_copy)
         finally:
             with self._lock:
                 self._arriving_bytes -= size
@@ -107,7 +118,7 @@ class Store:
                 raise OSError(errno.ENOSPC, "the rest of the disk is kept for the ledger")
             self.erase(oldest)
 
-    def _write_durably(self, blobs: Mapping[str, bytes]) -> None:
+    def _write_durably(self, blobs: Mapping[str, bytes], is_copy: bool) -> None:
         """Each phase covers all the files, so that they share the file system's commits."""
         files, folders = self._files, sorted({name.partition("/")[0] for name in blobs})
         drafts = {name: f"{name}.{next(self._drafts)}{_DRAFT}" for name in blobs}
@@ -122,11 +133,9 @@ class Store:
             for draft in drafts.values():
                 files.sync(draft)
             for name, draft in drafts.items():
-                with self._lock:
+                with self._file_lock(name):
                     files.rename(draft, name)
-                    self._forget(name)
-                    self._held.add(name)
-                    self._last_writes[name.partition("/")[0]] = self.writes = self.writes + 1
+                    self._note_arrival(name, is_copy)
             for folder in folders:
                 files.sync(folder)
         except OSError:
@@ -135,6 +144,12 @@ class Store:
                 with suppress(OSError):
                     files.remove(draft)
             raise
+
+    def _note_arrival(self, name: str, is_copy: bool) -> None:
+        with self._lock:
+            self._last_writes[name.partition("/")[0]] = self.writes = self.writes + 1
+            self._forget(name)
+            self._held.add(name, 0 if is_copy else 1 + self.writes // _GENERATION_WRITES)
 
     def _forget(self, name: str) -> None:
         self._held.discard(name)
@@ -145,19 +160,25 @@ class Store:
         if self._deleted.pop(name, None) is not None:
             self._deleted_bytes -= parse_name(name).size
 
-    def read(self, names: Iterable[str]) -> dict[str, bytes]:
-        """Read the blobs of which this member has a whole copy."""
-        return {name: data for name in names if (data := self._read(name)) is not None}
+    def read(self, names: Iterable[str], background: bool = False) -> dict[str, bytes]:
+        """Read the blobs of which this member has a whole copy. A `background` read leaves nothing
+        in the page cache, from which it would otherwise push etcd's file."""
+        found = {name: data for name in names if (data := self._read(name)) is not None}
+        for name in found if background else ():
+            with suppress(OSError):
+                self._files.uncache(name)
+        return found
 
     def _read(self, name: str) -> bytes | None:
         parse_name(name)
         expected, cause = name in self._held, ""
         try:
             if is_whole(name, data := self._files.read(name)):
-                with self._lock:
-                    if self.lacking([name]):  # Someone has put the file back.
-                        self._forget(name)
-                        self._held.add(name)
+                if not expected:
+                    with self._file_lock(name), self._lock:
+                        if self.lacking([name]):  # Someone has put the file back.
+                            self._forget(name)
+                            self._held.add(name)
                 return data
         except OSError as error:
             if is_shortage(error):
@@ -202,14 +223,16 @@ class Store:
     def erase(self, deleted_by: float) -> None:
         """Remove the files of what was deleted at or before this time."""
         for name in self._oldest(self._deleted, deleted_by):
-            with self._lock:
-                if (deleted_at := self._deleted.get(name)) is not None:
+            with self._file_lock(name):
+                if (deleted_at := self._deleted.get(name)) is None:
+                    continue
+                with suppress(OSError):
+                    self._files.remove(name)
+                with self._lock:
                     cleared = name in self._cleared
                     self._forget(name)
                     if not cleared:
                         self._erased[name] = deleted_at
-                    with suppress(OSError):
-                        self._files.remove(name)
 
     def forget_erased(self, deleted_by: float) -> None:
         for name in self._oldest(self._erased, deleted_by):
@@ -244,7 +267,7 @@ class Store:
     def digests(self) -> list[int]:
         return list(self._held.digests)
 
-    def differences(self, digests: Sequence[int], start: int) -> tuple[list[str], int]:
+    def differences(self, digests: Sequence[int], start: int) -> tuple[dict[str, int], int]:
         with self._lock:
             return self._held.differences(digests, start)
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from stoker.context import NodeContext
 from stoker.control.executors import ListingEngine
-from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.interface import TXN_OPS_MAX, LedgerUnavailable
 from stoker.membership import POLL_S, Membership
 from stoker.protocol import stored
 from stoker.settings import FIRST_LIST
@@ -20,6 +20,7 @@ class FirstLists:
         self._membership = membership
         self._unsettled: list[ListingEngine] = []
         """The servers for which the ledger had nothing when it was last read."""
+        self._writing = asyncio.Lock()
 
     def on_membership(self) -> None:
         """A node reads the settings before it enrols, and so before it gets any work."""
@@ -31,16 +32,24 @@ class FirstLists:
 
     async def keep(self, engine: ListingEngine) -> None:
         """Returns once the ledger has the server's list. Most servers never need that."""
-        membership, name = self._membership, FIRST_LIST + engine.identity
         self._unsettled.append(engine)
         try:
             self.on_membership()
             while engine in self._unsettled:
-                if membership.version and (names := engine.first_list):
-                    value, unchanged = {name: stored.encode(names)}, membership.settings_guard()
-                    with suppress(LedgerUnavailable):
-                        await membership.change_settings(value, self._ctx.wall(), unchanged)
-                await asyncio.sleep(POLL_S)
+                if self._membership.version and engine.first_list and not self._writing.locked():
+                    async with self._writing:
+                        await self._write_all()
+                        await asyncio.sleep(POLL_S)
+                else:
+                    await asyncio.sleep(POLL_S)
         finally:
             with suppress(ValueError):
                 self._unsettled.remove(engine)
+
+    async def _write_all(self) -> None:
+        """Every node reads the settings again after each change, so one covers all its servers."""
+        listed = [each for each in self._unsettled if each.first_list][: TXN_OPS_MAX - 2]
+        values = {FIRST_LIST + each.identity: stored.encode(each.first_list) for each in listed}
+        unchanged = self._membership.settings_guard()
+        with suppress(LedgerUnavailable):
+            await self._membership.change_settings(values, self._ctx.wall(), unchanged)

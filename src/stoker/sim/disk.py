@@ -130,6 +130,9 @@ class SimDisk:
     def read(self, path: str) -> bytes:
         return self._file(path).data
 
+    def uncache(self, path: str) -> None:
+        self._file(path)
+
     def size(self, path: str) -> int:
         return len(self._file(path).data)
 
