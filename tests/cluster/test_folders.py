@@ -135,7 +135,7 @@ async def test_tokens_go_with_a_backup_and_are_given_up_only_on_request(
     assert await status_without_a_token(await ready(run("dev", "d"))) == 200
 
 
-async def test_a_token_that_is_changed_while_the_app_loads_stays_changed(run, ready, until, tmp_path):
+async def test_a_token_changed_while_the_app_loads_stays_changed(run, ready, until, tmp_path):
     (file := tmp_path / "d/cluster.toml").parent.mkdir()
     file.write_text('app = "../app.py"\n')
     admin.add_tenant(file, "stays", False)
