@@ -24,6 +24,10 @@ FRAME_BYTES_MAX = 64 * MIB
 PENDING_CALLS_MAX = 10_000
 """Unsettled calls of one agent."""
 AGENT_DEPTH_MAX = 32
+LABELS_BYTES_MAX = 1024
+"""A session's labels as JSON. Its host keeps them in memory for as long as it is stored."""
+GROUP_WORKING_MAX = 100
+"""A group's sessions all have one host, which it must not swamp."""
 INBOX_MESSAGES_MAX = 1_000
 OPEN_QUESTIONS_MAX = 100
 NAME_CHARS_MAX = 128

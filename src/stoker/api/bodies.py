@@ -11,7 +11,7 @@ from typing import Annotated
 import msgspec
 from msgspec import UNSET, Meta, Raw, Struct, UnsetType, field
 
-from stoker.api.checks import check_unambiguous, compacted, decode_body
+from stoker.api.checks import check_labels, check_unambiguous, compacted, decode_body
 from stoker.errors import BadRequest
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
@@ -26,11 +26,14 @@ _DETACHED_BYTES_MIN = 1024
 
 
 class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
-    """The agent to run, and its arguments by name. `ticket` is from an earlier refusal."""
+    """The agent to run, and its arguments by name. `ticket` is from an earlier refusal.
+    Listings show and select by `labels`. With `keep`, the session never expires."""
 
     agent: Annotated[str, Meta(max_length=1024)]
     args: Raw = field(default_factory=lambda: Raw(b"{}"))
     ticket: Annotated[str, Meta(max_length=1024)] = ""
+    labels: dict[str, str] = {}
+    keep: bool = False
 
 
 class Status(Struct, gc=False):
@@ -58,6 +61,7 @@ class Status(Struct, gc=False):
     unhandled: tuple[Failure, ...] = ()
     events_dropped: int = 0
     questions: tuple[int, ...] = ()
+    labels: dict[str, str] = {}
 
     @property
     def stopped(self) -> bool:
@@ -147,14 +151,14 @@ STREAM_ITEMS: dict[bytes, type[StreamItem]] = {
 """The type of each item of a stream, by the name of its server-sent event."""
 
 
-def read_opening(body: bytes) -> tuple[str, bytes, str]:
-    """The agent, its checked arguments, and the ticket."""
+def read_opening(body: bytes) -> tuple[str, bytes, str, dict[str, str], bool]:
+    """The fields of an `Opening`, checked."""
     opening = decode_body(body, Opening)
     args = compacted("`args`", opening.args)
     if not args.startswith(b"{"):
         raise BadRequest("`args` must be an object of the agent's arguments, by name")
     check_unambiguous("the request's body", body)
-    return opening.agent, args, opening.ticket
+    return opening.agent, args, opening.ticket, check_labels(opening.labels), opening.keep
 
 
 def encode_timeline(packed: bytes) -> bytes:
@@ -205,7 +209,7 @@ def present_status(status: requests.SessionStatus) -> Status:
         status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
         status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
         status.error, status.generation, notes, status.unread, status.unhandled,
-        status.events_dropped, status.questions,
+        status.events_dropped, status.questions, status.labels,
     )  # fmt: skip
 
 

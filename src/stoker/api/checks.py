@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from stoker.errors import BadRequest, TooLarge
-from stoker.limits import MIB, NAME_CHARS_MAX, VALUE_BYTES_MAX
+from stoker.limits import LABELS_BYTES_MAX, MIB, NAME_CHARS_MAX, VALUE_BYTES_MAX
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.encoding.nesting import nests_deeper
 
@@ -54,11 +54,33 @@ def check_name(what: str, name: str) -> str:
     return name
 
 
+def check_session_id(id: str) -> str:
+    """A name, or `GROUP,NAME`."""
+    for name in id.split(",", 1):
+        check_name("session id", name)
+    return id
+
+
 def check_session_key(key: str) -> str:
     """An id, or the `ID~TENANT` by which an operator names a second tenant's session of one."""
-    for name in key.split("~", 1):
+    id, *tenant = key.split("~", 1)
+    for name in tenant:
         check_name("session id", name)
+    check_session_id(id)
     return key
+
+
+def check_labels(labels: object) -> dict[str, str]:
+    try:
+        checked = msgspec.convert(labels, dict[str, str])
+        size = len(msgspec.json.encode(checked))
+    except (msgspec.ValidationError, UnicodeError):
+        raise BadRequest("`labels` must be an object whose values are text") from None
+    if size > LABELS_BYTES_MAX:
+        raise TooLarge(f"a session's labels may take {LABELS_BYTES_MAX} bytes of JSON")
+    for name in checked:
+        check_name("label's name", name)
+    return checked
 
 
 def too_large(what: str) -> TooLarge:

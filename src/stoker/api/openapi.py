@@ -73,7 +73,8 @@ def _parameters(route: Route) -> list[dict[str, Any]]:
     parameters: list[dict[str, Any]] = []
     for name in re.findall(r"{(\w+)}", route.path):
         tenant = f"(~{NAME_PATTERN})?" if name == "id" else ""
-        pattern = {"pattern": f"^{NAME_PATTERN}{tenant}$"} if name.endswith("id") else {}
+        group = f"({NAME_PATTERN},)?" if name == "id" else ""
+        pattern = {"pattern": f"^{group}{NAME_PATTERN}{tenant}$"} if name.endswith("id") else {}
         if name == "seq":
             pattern = {"pattern": f"^{QUESTION_PATTERN}$"}
         schema = {"type": "string", **pattern}

@@ -1,7 +1,7 @@
 """The query strings that the routes take."""
 
 from datetime import date
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 
 from stoker.api.checks import NAME_PATTERN, PAGE_SESSIONS_MAX, WAIT_MAX_S
 from stoker.errors import BadRequest
-from stoker.protocol.requests import State
+from stoker.protocol.requests import Order, State
 
 
 def _whole(pattern: str) -> str:
@@ -93,9 +93,14 @@ class Following(OfSession):
 
 class ListQuery(Scoped):
     state: State | None = None
-    order: Literal["id", "slowest"] = "id"
+    order: Order = "id"
     after: Annotated[str, Meta(description="The last id of the page before.")] = ""
     limit: Annotated[int, Meta(ge=1, le=PAGE_SESSIONS_MAX)] = 100
+    group: Annotated[str, Meta(pattern=_whole(f"{NAME_PATTERN}|"))] = ""
+    labels: Annotated[str, Meta(description="A JSON object of labels that each must have.")] = "{}"
+    after_updated_at: Annotated[
+        float, Meta(ge=0, le=2**53, description="With order `updated`: that of `after`.")
+    ] = 0.0
 
 
 class OfUsage(Scoped):

@@ -14,9 +14,11 @@ from stoker.api.access import CALLER
 from stoker.api.budget import FREE_BYTES
 from stoker.api.checks import (
     check_agents,
+    check_labels,
     check_message,
     check_name,
     check_question,
+    check_session_id,
     check_session_key,
     refuse_envelope,
     refuse_envelopes,
@@ -33,7 +35,7 @@ from stoker.api.exchange import (
 from stoker.api.polls import SharedPolls
 from stoker.api.streams import DELETED_ID, EVENT_AT_HEADER
 from stoker.api.viewers import EventStream
-from stoker.errors import NotFound
+from stoker.errors import BadRequest, NotFound
 from stoker.observe.overview import Overview
 from stoker.observe.watch import OverviewCache
 from stoker.protocol import requests
@@ -99,7 +101,7 @@ def _route(
 
 def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | None]:
     id, caller = request.match_info["id"], request[CALLER]
-    id = check_session_key(id) if caller.operator else check_name("session id", id)
+    id = check_session_key(id) if caller.operator else check_session_id(id)
     return id, caller.scope(query.tenant)
 
 
@@ -162,7 +164,7 @@ async def _answer(request: web.Request, question: requests.SessionRequest) -> we
 async def _survey(request: web.Request, question: requests.Request) -> web.StreamResponse:
     """Answer what takes long to gather, and has a size that is known only then."""
     room, loop = request[ROOM], asyncio.get_running_loop()
-    listing = isinstance(question, requests.ListSessions)
+    listing = isinstance(question, requests.ListSessions) and not question.group
     fresh = asyncio.Semaphore(LISTINGS_MAX if listing else TIMELINES_MAX)
     places = request.app[SURVEYS].setdefault((room.tenant, listing), fresh)
     await places.acquire()
@@ -203,13 +205,15 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     """Open a session. Repeating it is safe; the same id with other arguments is a conflict.
     A full cluster answers 429: come back after `retry_after_s`, with the ticket."""
     session, tenant = _session(request, query)
-    agent, args, ticket = await parse(request, bodies.read_opening, await read_body(request))
+    body = await read_body(request)
+    agent, args, ticket, labels, keep = await parse(request, bodies.read_opening, body)
     if not query.notes and ENVELOPE_OPENING in args:
         await parse(request, refuse_envelopes, args)
     tenant = tenant or request[CALLER].tenant
     # An operator's later requests may name no tenant, and would reach the other session.
     exclusive = request[CALLER].operator
     question = requests.Open(session, tenant, agent, args, ticket, query.stream, exclusive)
+    question.labels, question.keep = labels, keep
     return await _answer(request, _pinned(request, question, query))
 
 
@@ -355,9 +359,18 @@ async def delete_session(request: web.Request, query: queries.OfSession) -> web.
 
 @_route("GET /v1/sessions", queries.ListQuery, bodies.SessionPage)
 async def list_sessions(request: web.Request, query: queries.ListQuery) -> web.StreamResponse:
-    """List sessions by id, a page at a time, or the slowest first."""
+    """List sessions by id or the latest first, a page at a time, or the slowest first."""
     tenant = request[CALLER].scope(query.tenant)
-    question = requests.ListSessions(tenant, query.state, query.order, query.after, query.limit)
+    if query.order == "updated" and query.after and not query.after_updated_at:
+        raise BadRequest("with the order `updated`, `after` needs its `after_updated_at`")
+    try:
+        labels = check_labels(msgspec.json.decode(query.labels))
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        raise BadRequest("`labels` must be a JSON object") from None
+    question = requests.ListSessions(
+        tenant, query.state, query.order, query.after, query.limit, query.group, labels,
+        query.after_updated_at,
+    )  # fmt: skip
     return await _survey(request, question)
 
 

@@ -19,7 +19,7 @@ from stoker.cli.tokens import Interleaver
 from stoker.errors import BadRequest, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.observe.wording import duration, state_of
-from stoker.protocol.requests import Provisional, State
+from stoker.protocol.requests import Order, Provisional, State
 
 if TYPE_CHECKING:
     from stoker.client import Client, Question, Session, Status
@@ -71,11 +71,22 @@ def _naming(id: str) -> Iterator[None]:
         raise
 
 
-def _open(
-    client: Client, agent: str, args: dict[str, Any], id: str, tokens: bool, wait: bool
-) -> Session:
+def _parse_labels(context: click.Context, option: object, pairs: Sequence[str]) -> dict[str, str]:
+    if not all("=" in pair for pair in pairs):
+        raise click.BadParameter("write NAME=TEXT")
+    return dict(pair.split("=", 1) for pair in pairs)
+
+
+_GROUP = click.option("--group", default="", help="The group, such as one user's sessions.")
+_LABELS = click.option(
+    "--label", "labels", multiple=True, metavar="NAME=TEXT", callback=_parse_labels,
+    help="A label. It may be repeated.",
+)  # fmt: skip
+
+
+def _open(client: Client, agent: str, args: dict[str, Any], **options: Any) -> Session:
     try:
-        return client.open(agent, args, id=id, stream=tokens, wait=wait)
+        return client.open(agent, args, **options)
     except BadRequest as error:
         if "got `str`" in str(error):
             raise BadRequest(
@@ -89,6 +100,9 @@ def _open(
 @click.argument("pairs", nargs=-1, metavar="[NAME=TEXT | NAME:=JSON]...")
 @click.option("--file", type=click.File("rb"), help="A JSON object of arguments; - is stdin.")
 @click.option("--id", "session_id", help="The session's id. Repeating it starts nothing new.")
+@_GROUP
+@_LABELS
+@click.option("--keep", is_flag=True, help="Never let it expire.")
 @click.option("--follow", "-f", "following", is_flag=True, help="Print its events and result.")
 @click.option("--tokens", is_flag=True, help="With --follow, show model output as it comes.")
 @click.option("--wait/--no-wait", default=True, help="Wait in line if the cluster is full.")
@@ -102,7 +116,7 @@ def start(
     session_id: str | None,
     following: bool,
     tokens: bool,
-    wait: bool,
+    **options: Any,
 ) -> None:
     """Start a session of AGENT, and print its id.
 
@@ -112,7 +126,7 @@ def start(
     args = _parse_arguments(pairs, file)
     session_id = secrets.token_hex(6) if session_id is None else session_id
     with _naming(session_id):
-        session = _open(client, agent, args, session_id, tokens, wait)
+        session = _open(client, agent, args, id=session_id, stream=tokens, **options)
         status = session.status() if as_json and not following else None
     if following:
         echo(f"session {session.id}", err=True)
@@ -254,23 +268,26 @@ def result(client: Client, as_json: bool, session_id: str) -> None:
 
 @click.command("list")
 @click.option("--state", type=click.Choice(get_args(State)))
-@click.option("--slowest", is_flag=True, help="The longest turns first.")
+@_GROUP
+@_LABELS
+@click.option("--slowest", "order", flag_value="slowest", help="The longest turns first.")
+@click.option("--latest", "order", flag_value="updated", help="The last to be updated first.")
 @click.option("--limit", type=click.IntRange(min=0), default=100, help="0 is all.  [default: 100]")
 @connected
 def list_sessions(
-    client: Client, as_json: bool, state: State | None, slowest: bool, limit: int
+    client: Client, as_json: bool, order: Order | None, limit: int, **filters: Any
 ) -> None:
     """List sessions."""
     from stoker.api.checks import PAGE_SESSIONS_MAX
     from stoker.client import PartialListing
 
     try:
-        found = client.list(state=state, order="slowest" if slowest else "id", limit=limit or None)
+        found = client.list(order=order or "id", limit=limit or None, **filters)
     except PartialListing as error:
         _echo_sessions(error.sessions, as_json, limit)
         raise
     _echo_sessions(found, as_json, limit)
-    if slowest and len(found) == PAGE_SESSIONS_MAX != limit:
+    if order == "slowest" and len(found) == PAGE_SESSIONS_MAX != limit:
         echo(f"These are the slowest {len(found):,}. Leave out --slowest to list more.", err=True)
 
 

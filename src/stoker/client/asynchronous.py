@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from math import inf
 from random import Random, SystemRandom
 from ssl import SSLContext
-from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar, cast
 
 from msgspec import Raw, UnsetType, json
 from msgspec.structs import replace
@@ -19,6 +19,7 @@ from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Tim
 from stoker.api.checks import (
     PAGE_SESSIONS_MAX,
     check_agents,
+    check_labels,
     check_name,
     check_question,
     check_session_key,
@@ -142,6 +143,9 @@ class AsyncClient(OperatorMethods):
         args: Mapping[str, Any] | None = None,
         *,
         id: str | None = None,
+        group: str = "",
+        labels: Mapping[str, str] | None = None,
+        keep: bool = False,
         tenant: str | None = None,
         stream: bool = False,
         wait: bool = True,
@@ -152,11 +156,15 @@ class AsyncClient(OperatorMethods):
         A full cluster is waited for in line. With `wait=False` it raises `Refused` instead: keep
         the place by calling again with the same `id` and the error's `ticket`.
         `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
+        In a `group`, such as one user's, its id becomes `GROUP,ID`. `list` selects by that and by
+        `labels`. With `keep` it never expires.
         """
-        session = self.session(self._new_id() if id is None else id, tenant=tenant)
+        id, prefix = self._new_id() if id is None else id, group and f"{group},"
+        session = self.session(prefix + id.removeprefix(prefix), tenant=tenant)
         args = dict(args or {})
         encoded = write_arguments(args)
         request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
+        request.labels, request.keep = check_labels(labels or {}), keep
         request.generation, doubt = await session._read_generation(opening=True), Doubt()
         with doubting(doubt, f"Session {session.id!r} may have opened", Conflict, Gone):
             while True:
@@ -200,11 +208,16 @@ class AsyncClient(OperatorMethods):
         self,
         *,
         state: State | None = None,
-        order: Literal["id", "slowest"] = "id",
+        group: str = "",
+        labels: Mapping[str, str] | None = None,
+        order: requests.Order = "id",
         limit: int | None = None,
         tenant: str | None = None,
     ) -> Sequence[Status]:
         """Up to `limit` sessions: all by default, though of the slowest 5,000 at most.
+
+        The order `updated` has the latest first. A `group` is read from one host, and any other
+        listing from all of them.
 
         Raises `Unavailable` rather than leave some out. If a damaged shard is the cause, the error
         is a `PartialListing`, which holds the rest.
@@ -215,10 +228,13 @@ class AsyncClient(OperatorMethods):
             size = min(limit - len(found), PAGE_SESSIONS_MAX) if limit else PAGE_SESSIONS_MAX
             after = found[-1].id if found else ""
             request = requests.ListSessions(self._tenant_or(tenant), state, order, after, size)
+            request.group = group and check_name("group", group)
+            request.labels = check_labels(labels or {})
+            request.after_updated_at = found[-1].updated_at if found and order == "updated" else 0.0
             page = await self._ask(request, SessionPage)
             found += page.sessions
             unreadable.update(page.unreadable_shards)
-            if order != "id" or len(page.sessions) < size:
+            if order == "slowest" or len(page.sessions) < size:
                 break
         if unreadable:
             raise PartialListing(found, sorted(unreadable))

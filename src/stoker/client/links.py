@@ -148,12 +148,16 @@ def _call_for_operation(request: op.Operation) -> _HttpCall:
 
 
 def _call_for(request: Request) -> _HttpCall:
-    assert not isinstance(request, op.CatchUp)
+    assert not isinstance(request, op.CatchUp | requests.ListGroup)
     if isinstance(request, op.Operation):
         return _call_for_operation(request)
     match request:
         case requests.ListSessions():
-            return _HttpCall("GET", "sessions", bodies.SessionPage, msgspec.structs.asdict(request))
+            fields = msgspec.structs.asdict(request)
+            fields["labels"] = request.labels and msgspec.json.encode(request.labels).decode()
+            for name in "group", "labels", "after_updated_at":  # An earlier release refuses them.
+                fields[name] = fields[name] or None
+            return _HttpCall("GET", "sessions", bodies.SessionPage, fields)
         case requests.ReadStats():
             return _HttpCall("GET", "stats", requests.ClusterStats, {})
         case requests.Forget(name=name):
@@ -169,7 +173,8 @@ def _call_for(request: Request) -> _HttpCall:
             query["opening"] = int(opening)
             return _HttpCall("GET", f"{path}/generation", requests.SessionGeneration, query)
         case requests.Open(agent=agent, args=args, ticket=ticket, stream=stream):
-            body = msgspec.json.encode(bodies.Opening(agent, msgspec.Raw(args), ticket))
+            whole = bodies.Opening(agent, msgspec.Raw(args), ticket, request.labels, request.keep)
+            body = msgspec.json.encode(whole)
             query["notes"] = _notes_flag(args)
             return _HttpCall("PUT", path, bodies.Status, query | {"stream": int(stream)}, body)
         case requests.Send(message_id=message_id, value=value, stream=stream, question=seq):

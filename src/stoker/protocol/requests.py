@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any, Literal, Protocol
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from stoker.config import NodeConfig
 from stoker.protocol.cells import Compare, Compared
@@ -87,6 +87,9 @@ class Open(SessionRequest):
     """Why its tenant may start nothing new, if so. The first host sets this too."""
     pool: str = ""
     """The model that its gateway client asks for. Only that pool's load can keep it out."""
+    labels: dict[str, str] = field(default_factory=dict)
+    keep: bool = False
+    """It never expires."""
 
 
 class Send(SessionRequest):
@@ -191,15 +194,29 @@ class ReadTimeline(SessionRequest):
     turn: int = 0
 
 
+Order = Literal["id", "updated", "slowest"]
+
+
 class ListSessions(Wire):
     """Replies with `SessionList`, from every host."""
 
     tenant: str | None = None
     state: State | None = None
-    order: Literal["id", "slowest"] = "id"
+    order: Order = "id"
     after: str = ""
-    """With order `id`: the last id of the page before."""
+    """The last id of the page before. The order `slowest` has only one page."""
     limit: int = 100
+    group: str = ""
+    labels: dict[str, str] = field(default_factory=dict)
+    """A session must have all of these."""
+    after_updated_at: float = 0.0
+    """With order `updated`: that of the session `after`, as the page before had it."""
+
+
+class ListGroup(SessionRequest):
+    """Replies with `SessionList`, from the one host that has the group which `session` names."""
+
+    query: ListSessions
 
 
 class ReadStats(Wire):
@@ -248,6 +265,7 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     events_dropped: int = 0
     questions: tuple[int, ...] = ()
     """The numbers of the events that are open questions."""
+    labels: dict[str, str] = {}
 
 
 class SessionGeneration(Struct, tag="Generation", tag_field="type"):
@@ -463,7 +481,7 @@ class Oversize(Struct, tag=True, tag_field="type"):
 
 OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
-    | DropEvents | ReadMessages | ReadChats | ReadQuestions
+    | DropEvents | ReadMessages | ReadChats | ReadQuestions | ListGroup
 )  # fmt: skip
 ChangeWithId = (
     SetTenant | RemoveTenant | EnableToken | AddServer | RemoveServer | Drain | Cancel | Resume

@@ -2,6 +2,8 @@
 
 A session's key is its id. If another tenant has a session under that key, it is `ID~TENANT`, in the
 same shard. Its own tenant only ever sees the id, and operators see the key.
+
+An id of the form `GROUP,NAME` belongs to that group. All of a group's sessions are in one shard.
 """
 
 from collections.abc import Container
@@ -22,8 +24,13 @@ def id_in(key: str) -> str:
     return key.partition("~")[0]
 
 
+def group_of(key: str) -> str:
+    """Empty if it is in none."""
+    return key.rpartition(",")[0]
+
+
 def shard_of(session: str, shards: int) -> int:
-    return xxh3_64_intdigest(id_in(session).encode()) % shards
+    return xxh3_64_intdigest((group_of(session) or id_in(session)).encode()) % shards
 
 
 def born_in(cell: int, founders: int, shards: int) -> range:

@@ -2,7 +2,7 @@
 
 import asyncio
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import cast
 
 from stoker.host.core.state import NEW, SENT, SETTLED
@@ -18,16 +18,16 @@ LIST_SLICE = 1000
 """How many sessions a listing looks at before the event loop gets a turn."""
 
 
-def accounted_for(runtime: Runtime) -> list[Shard]:
+def accounted_for(shards: Iterable[Shard]) -> list[Shard]:
     """The shards whose sessions are all known, or never will be."""
-    return [shard for shard in runtime.shards.values() if shard.damage or not shard.recovering]
+    return [shard for shard in shards if shard.damage or not shard.recovering]
 
 
 async def list_sessions(
-    runtime: Runtime, ownership: Ownership, query: rq.ListSessions
+    runtime: Runtime, ownership: Ownership, query: rq.ListSessions, of: Iterable[Shard]
 ) -> rq.SessionList:
     """List the sessions of the shards that prove to be ours, which the reply names."""
-    shards = accounted_for(runtime)
+    shards = accounted_for(of)
     proved = await ownership.prove(LIST_WAIT_S)
     listing, reply, looked_at = views.PageBuilder(runtime, query), rq.SessionList([]), 0
     for shard in shards:

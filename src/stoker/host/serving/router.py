@@ -21,6 +21,7 @@ from stoker.host.serving.forwarding import CHASE_S, Forwarder
 from stoker.host.serving.service import SessionService, ShardMoved
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
+from stoker.host.shards.shard import Shard
 from stoker.ledger.interface import Health
 from stoker.limits import NAME_CHARS_MAX
 from stoker.membership import EnrolledNode, Membership
@@ -41,7 +42,8 @@ LIST_ROUND_SESSIONS = 500
 RETRY_S = 0.02
 RETRY_MAX_S = 0.4
 
-_SESSION_ID = re.compile(rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}")
+_NAME = rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}"
+_SESSION_ID = re.compile(rf"({_NAME},)?{_NAME}")
 
 
 class InAnotherCell(StokerError):
@@ -82,6 +84,8 @@ class RequestRouter:
 
     async def ask(self, request: rq.Request) -> rq.Reply:
         if isinstance(request, rq.ListSessions):
+            if request.group:
+                return await self._route(rq.ListGroup(request.group, request.tenant, request))
             return await self._list(request)
         if isinstance(request, rq.ReadStats):
             return await self._read_stats(request)
@@ -201,14 +205,16 @@ class RequestRouter:
         """Answer from this host's shards alone."""
         match request:
             case rq.ListSessions():
-                return await overview.list_sessions(self._rt, self._ownership, request)
+                return await overview.list_sessions(
+                    self._rt, self._ownership, request, self._rt.shards.values()
+                )
             case rq.ReadStats():
                 stats = self._cluster_stats()
                 stats.instances = overview.instance_stats(self._rt) if own else []
                 return stats
             case rq.Drain():
                 own_work = self.own_work() if request.name == self._ctx.node.name else 0
-                known = (shard.number for shard in overview.accounted_for(self._rt))
+                known = (shard.number for shard in overview.accounted_for(self._rt.shards.values()))
                 served = list(known) if self._peers.confirmed else []
                 return rq.Drained(own_work + overview.still_held(self._rt, request.name), served)
         assert isinstance(request, rq.SessionRequest)
@@ -219,13 +225,23 @@ class RequestRouter:
         # A token is confirmed before it changes anything, and after it has read anything.
         if changes := isinstance(request, Change):
             await self._authority.confirm()
-        reply = await self._service.serve(manager, request)
+        if isinstance(request, rq.ListGroup):
+            reply: rq.Reply = await self._list_group(manager.shard, request.query)
+        else:
+            reply = await self._service.serve(manager, request)
         if not changes:
             await self._authority.confirm()
         self._require_ledger()
         if isinstance(request, rq.Close) and request.delete and isinstance(reply, rq.SessionStatus):
             reply.result = None  # A large reply may have to be asked for again, and this cannot.
         return reply
+
+    async def _list_group(self, shard: Shard, query: rq.ListSessions) -> rq.SessionList:
+        found = await overview.list_sessions(self._rt, self._ownership, query, [shard])
+        if not found.shards:
+            raise ShardMoved("this host does not serve the group's shard now")
+        found.complete = not found.unreadable
+        return found
 
     async def watch_hosts(self) -> None:
         """Chase forwarded requests, and learn whether most hosts are out of this one's reach."""

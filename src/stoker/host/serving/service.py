@@ -16,6 +16,7 @@ from stoker.errors import (
     Conflict,
     NotFound,
     OverBudget,
+    Refused,
     Stale,
     StokerError,
     TooLarge,
@@ -28,7 +29,7 @@ from stoker.host.core.state import SessionState
 from stoker.host.dry_replay import replay_dry
 from stoker.host.execution.outline import Outline
 from stoker.host.runtime import Runtime
-from stoker.host.serving import naming
+from stoker.host.serving import groups, naming
 from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.live import Follower, LivePusher
 from stoker.host.serving.views import (
@@ -316,6 +317,8 @@ class SessionService:
                 if session := await self._find_own(manager, request, load=True):
                     break  # A copy of this request got there first.
                 key = naming.free_key(manager.shard, request, self._tenants)
+            if reason := groups.why_crowded(manager.shard, key, tenant):
+                raise Refused(reason, ticket=request.ticket)
             moment_s = self._admission.admit(
                 request.session, tenant, request.ticket, waited_s,
                 root_for(request.agent, request.pool), under_way=request.under_way,
@@ -328,7 +331,7 @@ class SessionService:
             uid = uid_of(key, request.generation)
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall(),
-                request.private, rt.state.code,
+                request.private, rt.state.code, request.labels, request.keep,
             )  # fmt: skip
             self._change(events.OpenRequested(manager.shard.state, key, opened))
             session = manager.shard.sessions[key]
@@ -336,7 +339,8 @@ class SessionService:
         if not naming.is_meant(session, request):
             naming.require_unused(manager.shard, request)
         opened = session.history.opened
-        if (opened.tenant, opened.agent) != (tenant, request.agent) or not _same(
+        asked = tenant, request.agent, request.labels, request.keep
+        if (opened.tenant, opened.agent, opened.labels, opened.keep) != asked or not _same(
             opened.args, request.args, with_notes=opened.loop_rules >= CONTRACT_RULES
         ):
             raise naming.opened_differently(request)
@@ -356,7 +360,7 @@ class SessionService:
             rt.handle(events.Listen(session))
         if _is_repeat(session, request, digest):
             return
-        self._check_room(session, request)
+        self._check_room(shard, session, request)
         rt.handle(events.Wake(session))
         await self._await_replay(shard, session, REPLAY_WAIT_S)
         if not _is_listening(session):
@@ -366,7 +370,7 @@ class SessionService:
             await rt.executor.check_message(receiver.owner, receiver.call.index, value)
             _require_resident(shard, session)
         if not _is_repeat(session, request, digest):
-            self._check_room(session, request)
+            self._check_room(shard, session, request)
             self._change(events.Post(session, request.message_id, value, digest))
 
     async def _answer(self, shard: Shard, session: SessionState, request: rq.Send) -> None:
@@ -390,7 +394,7 @@ class SessionService:
             if (asked := history.questions.get(number)) is None:
                 raise Conflict(f"{what} is not open: it was withdrawn, or was never asked")
             if not proposed or session.finishing:  # No refusal for room may follow an answer.
-                self._check_room(session, request)
+                self._check_room(shard, session, request)
             rt.handle(events.Wake(session))
             if (tree := session.tree) is None:
                 raise Conflict(f"{what} cannot be answered until the parked session is resumed")
@@ -411,10 +415,12 @@ class SessionService:
         if not is_same_message(first, digest):
             raise Conflict(f"{what} already has another answer, and only the first counts")
 
-    def _check_room(self, session: SessionState, request: rq.Send) -> None:
+    def _check_room(self, shard: Shard, session: SessionState, request: rq.Send) -> None:
         value = request.value
         if session.finishing:
             raise Conflict(f"session {session.name!r} has ended")
+        if reason := groups.why_crowded(shard, session.id, session.tenant):
+            raise Unavailable(reason)
         if request.deferrable and _is_crowded(session, len(value)):
             raise Unavailable(f"session {session.name!r} has no room until its calls under way end")
         if session.unclaimed_messages >= INBOX_MESSAGES_MAX and not request.question:

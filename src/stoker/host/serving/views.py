@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from itertools import chain, islice
 from math import inf
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Any
 
 import msgspec
@@ -41,7 +41,7 @@ def status_of(
             id, found.tenant, found.agent, found.version, found.state, found.created_at,
             found.updated_at, found.turns, found.events, found.turn_s, generation=found.generation,
             unread=loose.unread, unhandled=loose.unhandled, events_dropped=found.events_dropped,
-            questions=found.questions, error=found.failure,
+            questions=found.questions, error=found.failure, labels=found.labels or {},
         )  # fmt: skip
     history, tree, loose = found.history, found.tree, found.loose_ends()
     opened, finished = history.opened, history.finished
@@ -52,6 +52,7 @@ def status_of(
         error=brief_failure(found) if brief else failure_of(found),
         generation=generation_of(found.uid), unread=loose.unread, unhandled=loose.unhandled,
         events_dropped=history.events_dropped, questions=tuple(history.questions),
+        labels=opened.labels,
     )  # fmt: skip
     if finished is not None and finished.state == "done" and not brief:
         status.result = finished.value
@@ -163,6 +164,14 @@ def _turn_s(found: SessionState | Row, now: float) -> float:
     return found.turn_age(now) if isinstance(found, SessionState) else found.turn_s
 
 
+def _updated_at(found: SessionState | Row) -> float:
+    return found.history.updated_at if isinstance(found, SessionState) else found.updated_at
+
+
+def _labels(found: SessionState | Row) -> dict[str, str]:
+    return found.history.opened.labels if isinstance(found, SessionState) else found.labels or {}
+
+
 def session_counts(runtime: Runtime) -> dict[str, int]:
     counts: Counter[str] = Counter()
     for shard in (shard for shard in runtime.shards.values() if not shard.recovering):
@@ -196,6 +205,9 @@ class PageBuilder:
         now = rt.now()
         ids: Iterable[str] = sessions if query.state == "working" else chain(rows, sessions)
         shown = str if query.tenant is None else id_in
+        if query.group:
+            prefix = f"{query.group},"
+            ids = [id for id in ids if id.startswith(prefix)]
         if query.order == "id":
             after = query.after
             last = self.page[-1].id if len(self.page) == query.limit else "\x7f"
@@ -206,7 +218,13 @@ class PageBuilder:
             if query.tenant in (None, (found := rows.get(id) or sessions[id]).tenant)
             and (query.state is None or query.state == found.state)
             and (isinstance(found, Row) or found.opened)
+            and (not query.labels or query.labels.items() <= _labels(found).items())
         )
+        if query.order == "updated":
+            first = (-query.after_updated_at, query.after) if query.after else (-inf, "")
+            ranked = (((-_updated_at(found), shown(id)), id, found) for id, found in entries)
+            later = (each for each in ranked if each[0] > first)
+            entries = (each[1:] for each in heapq.nsmallest(query.limit, later, itemgetter(0)))
         if query.order == "slowest":
             least_s = self.page[-1].turn_s if len(self.page) == query.limit else -inf
             entries = (entry for entry in entries if _turn_s(entry[1], now) > least_s)
@@ -219,6 +237,8 @@ class PageBuilder:
 
 
 def _rank(query: ListSessions) -> Callable[[SessionStatus], Any]:
+    if query.order == "updated":
+        return lambda status: (-status.updated_at, status.id)
     return (lambda status: -status.turn_s) if query.order == "slowest" else attrgetter("id")
 
 
