@@ -36,6 +36,7 @@ if TYPE_CHECKING:
     from stoker.workflow.handles import Agent, Tool
     from stoker.workflow.keeping import Directory, directory
     from stoker.workflow.messages import Message, Reply, ToolCall
+    from stoker.workflow.partial import partial_reply
     from stoker.workflow.prompts import Prompt
     from stoker.workflow.replay.futures import Future
     from stoker.workflow.showing import show
@@ -63,8 +64,8 @@ __all__ = [
     "Info", "Message", "Model", "NotFound", "Output", "OverBudget", "Prompt", "Provisional",
     "Question", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step",
     "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "Workspace",
-    "ask_user", "directory", "emit", "info", "label", "now", "random", "receive", "restart", "show",
-    "step", "uuid",
+    "ask_user", "directory", "emit", "info", "label", "now", "partial_reply", "random", "receive",
+    "restart", "show", "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
@@ -80,6 +81,7 @@ _HOMES = {
     "workflow.handles": "Agent Tool",
     "workflow.keeping": "Directory directory",
     "workflow.messages": "Message Reply ToolCall",
+    "workflow.partial": "partial_reply",
     "workflow.prompts": "Prompt",
     "workflow.showing": "show",
     "workflow.tooling": "Step step",

@@ -7,6 +7,7 @@ import pytest
 import stoker
 from stoker.host.core import live
 from stoker.protocol import requests as rq
+from tests.host.rig import crash_hosts
 from tests.host.test_deposed import id_on
 from tests.live.rig import WORD_S, Viewer, reply_to, simulated
 
@@ -69,12 +70,33 @@ async def test_only_a_tenant_that_has_had_a_viewer_pays_for_streams(c):
     assert not await is_streamed("ann") and not c.hosts["host-0"]._rt.live.audiences
 
 
+@pytest.mark.parametrize(
+    ("late_s", "timeout_s", "requests"), [(2, None, 2), (6, None, 1), (2, 9, 1)]
+)
 @simulated(hosts=3)
-async def test_a_reply_that_could_not_be_streamed_comes_whole_before_the_event(c):
-    session = await c.user.open("team", {"counts": [[60]]})
+async def test_an_unstreamed_call_is_repeated_only_if_that_loses_little(
+    c, late_s, timeout_s, requests
+):
+    session = await c.user.open("timed", {"seconds": timeout_s})
     await session.send(True)
-    await asyncio.sleep(1)
-    await Viewer(session).has_every_word_once()
+    await asyncio.sleep(late_s)
+    viewer = Viewer(session)
+    await asyncio.sleep(0.5)
+    assert bool(viewer.texts) == (requests == 2)
+    await viewer.has_every_word_once()
+    assert len(c.requests) == requests
+
+
+@simulated(hosts=3)
+async def test_a_session_that_expects_a_viewer_is_streamed_for_as_long_as_it_works(c, monkeypatch):
+    monkeypatch.setattr(live, "TENANT_WATCHES_S", 10)
+    words = int((live.TENANT_WATCHES_S + 10) / WORD_S)
+    session = await c.user.open("team", {"counts": [[words, 400]]})
+    await session.send(True, stream=True)
+    await asyncio.sleep(live.TENANT_WATCHES_S + 20)
+    viewer = Viewer(session)
+    await asyncio.sleep(0.2)
+    assert viewer.texts["0.1.1"].startswith("m0-1-0 ") and len(c.requests) == 2
 
 
 @simulated(hosts=3)
@@ -140,3 +162,27 @@ async def test_a_crowd_of_viewers_all_get_the_text_as_it_is_made(c):
     await asyncio.sleep(2)
     assert min(len(viewer.texts["0.1.0"].split()) for viewer in viewers) > 30
     await asyncio.gather(*(viewer.has_every_word_once() for viewer in viewers))
+
+
+@simulated(hosts=3)
+async def test_an_agent_keeps_what_was_shown_before_a_stop_and_replays_it(c):
+    session = await c.user.open("stoppable", {"count": 200})
+    viewer = Viewer(session)
+    await session.send(True)
+    await asyncio.sleep(2)
+    await session.send(True)
+    await viewer.task
+    (shown,) = viewer.texts.values()
+    assert viewer.event.value == [shown, "cancelled"] and 35 < len(shown.split()) < 45
+    await crash_hosts(c)
+    await session.send(True)
+    assert (await session.next_event()).value == [shown, "cancelled"]
+
+
+@simulated(hosts=1)
+async def test_a_call_that_nobody_watched_leaves_no_partial_reply(c):
+    session = await c.user.open("stoppable", {"count": 200})
+    await session.send(True)
+    await asyncio.sleep(2)
+    await session.send(True)
+    assert (await session.next_event()).value == ["", "cancelled"]

@@ -129,7 +129,7 @@ class Controller:
         if (step := self._steps.get(follow.key)) is None:
             return
         run, text = step.run, step.text or LiveText(0)
-        if step.phase is RUNNING and step.chat is not None and not run.work.stream:
+        if step.phase is RUNNING and step.chat and follow.may_repeat and not run.work.stream:
             self._outbox.append(StreamJob(run))
         run.watched = run.work.stream = True
         position, deltas = text.read((follow.offset, follow.digest))

@@ -51,8 +51,9 @@ PROBE_S = 1.0
 IDLE_PROBE_S = 5.0
 FAILURE_PROBE_S = 0.1
 """The least time between probes, however many requests fail."""
-RESTREAM_S = 30.0
-"""A request that is not streamed is made again for a viewer, unless it has run for this long."""
+RESTREAM_S = 5.0
+"""A request that is not streamed is made again for a viewer, unless it has run for this long. That
+is about one usual reply, and is the most that a viewer can cost a call."""
 FLOWING_S = 5.0
 """A stream that had a piece so lately is left to finish on a server that fails its probes."""
 WARM_TIMEOUT_S = 120.0

@@ -150,6 +150,8 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """Another model can answer instead, so it does not wait long for a server."""
     chats: tuple[PassedChat, ...] = ()
     """For an agent: those that its arguments name."""
+    replaces: tuple[int, ...] = ()
+    """For an event: the calls that have ended since the last. It is no part of the fingerprint."""
 
 
 class Trial(NamedTuple):

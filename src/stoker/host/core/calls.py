@@ -171,18 +171,21 @@ class CallHandler:
             future.settled = call.kind is CallKind.EMIT
             path, at = agent.start.agent, self._proposals.wall(agent.session)
             record = EventEmitted(path, call.index, call.fingerprint, at, call.args, call.schema)
+            record.replaces = ",".join([f"{path}.{index}" for index in call.replaces])
             record.waited_at = _step_at_rest(agent)
             self._proposals.offer(agent.session, record)
 
     def _withdraw(self, tree: AgentTree, future: FutureState) -> None:
+        shown = b""
         if future.step is not None:
             move(self._state, future.step, SETTLED)
+            shown = self._dispatch.live.partial_reply(future.step)
         elif future.call.kind is CallKind.RECEIVE and future in tree.receivers:
             tree.receivers.remove(future)
         elif future.call.kind is CallKind.QUESTION:  # It must not be shown after its withdrawal.
             key = future.owner.start.agent, future.call.index
             tree.withheld = deque(each for each in tree.withheld if (each.agent, each.index) != key)
-        self._proposals.settle(future, OutcomeStatus.CANCELLED, b"")
+        self._proposals.settle(future, OutcomeStatus.CANCELLED, shown)
 
     # Holding calls back
 

@@ -14,6 +14,8 @@ from msgspec import json
 
 from stoker.host.core.effects import Outbox, SendToNode, TextStirred
 from stoker.host.core.state import SENT, HostState, SessionState, ShardState, StepState
+from stoker.limits import SESSION_BYTES_MAX
+from stoker.protocol.deltas import Reasoning, ToolDelta, text_in
 from stoker.protocol.live import OUTPUT_CHARS_MAX, REPLY_CHARS_MAX, START, LiveText
 from stoker.protocol.outcomes import OK
 from stoker.protocol.steps import Follow, Tokens
@@ -122,7 +124,7 @@ class LiveTexts:
         if self.audiences and (call := self._call(step)):
             self._asked_s.pop(call, None)
             return True, True
-        return self._tenant_watches(step.session), False
+        return self._may_be_watched(step.session), False
 
     def follow(self, step: StepState) -> None:
         """Ask for the text of a step that is under way, if it is watched and has not been."""
@@ -158,7 +160,7 @@ class LiveTexts:
             del audience.calls[call.future]
             self._asked_s.pop(call, None)
             call.step = None
-        elif step.chat and (not step.sends or self._tenant_watches(session)):
+        elif step.chat and (not step.sends or self._may_be_watched(session)):
             call = _new_call(step)  # An earlier owner's viewers may have yet to find this one.
         else:
             return
@@ -175,10 +177,20 @@ class LiveTexts:
         self._keep(audience, call)
         self._stir(audience)
 
-    def text_of(self, step: StepState) -> LiveText | None:
-        audience = self.audiences.get(step.session.uid)
+    def partial_reply(self, step: StepState) -> bytes:
+        """What viewers have been shown of a model's reply, as a message, if it can be stored."""
+        session = step.session
+        audience = self.audiences.get(session.uid)
         call = audience.calls.get(_future_of(step)) if audience else None
-        return call.text if call else None
+        if not (call and call.text and step.chat) or session.is_gateway:
+            return b""
+        parts = [part for part in call.text.parts() if not isinstance(part, ToolDelta)]
+        said = {it.field if isinstance(it, Reasoning) else "content": text_in(it) for it in parts}
+        size = len(message := json.encode(said))
+        has_room = self._state.may_store(session, size) and not session.exceeds(
+            SESSION_BYTES_MAX, size
+        )
+        return message if said and has_room else b""
 
     def tick(self) -> None:
         now, expiries = self._state.now, self._expiries
@@ -196,9 +208,9 @@ class LiveTexts:
 
     # The books
 
-    def _tenant_watches(self, session: SessionState) -> bool:
+    def _may_be_watched(self, session: SessionState) -> bool:
         watches = self._tenants_until_s.get(session.tenant, -inf) > self._state.now
-        return watches and not session.is_gateway
+        return (watches or session.was_watched) and not session.is_gateway
 
     def _audience(self, uid: str) -> Audience:
         if (audience := self.audiences.get(uid)) is None:
@@ -230,7 +242,9 @@ class LiveTexts:
             is_current = call.text is not None and step.attempt in (0, call.attempt)
             position = call.text.end if call.text and is_current else START
             shard, name = step.session.shard, server.instance.name
-            follow = Follow(name, step.key, shard.number, shard.epoch, *position)
+            tree = step.session.tree
+            is_timed = tree is None or tree.waking or bool(tree.sleeps)
+            follow = Follow(name, step.key, shard.number, shard.epoch, *position, not is_timed)
             self._outbox.append(SendToNode(server.node.member.address, follow))
 
     def _stir(self, audience: Audience) -> None:

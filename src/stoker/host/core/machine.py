@@ -311,6 +311,8 @@ class HostCore:
         self._on_watch(ev.Watch(session.uid, tenant, (), 0, session))
 
     def _on_watch(self, event: ev.Watch) -> None:
+        if event.session:
+            event.session.was_watched = True
         if (
             self.live.on_viewer(event.uid, event.tenant, event.agents, event.change)
             and event.session

@@ -272,6 +272,8 @@ class SessionState:
     spans: list[Span] = field(default_factory=list)
     tracing: list[Traced] = field(default_factory=list)
     """On their way to the ledger. They are not `unsettled`, since nothing waits for them."""
+    was_watched: bool = False
+    """It has had a viewer, or been told of one, so its calls are streamed."""
     clock_origin: float = -inf
     """What its own clock would have shown when the host's monotonic one showed 0."""
     weighed_bytes: int = 0

@@ -242,6 +242,8 @@ class History(Struct):
     """By name. Neither a restart nor the session's end frees these."""
     carried: dict[str, Carried] = {}
     """By agent. Its entry in `restarts` then has no `args`."""
+    replaced: dict[int, str] = {}
+    """`EventEmitted.replaces`, by the event's number."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -304,6 +306,9 @@ class History(Struct):
         match record:
             case EventEmitted(agent, index, fingerprint, at, value, schema):
                 self.events.append((at, value))
+                if record.replaces:
+                    self.replaced[self.event_count] = record.replaces
+                    self.size += len(record.replaces)
                 self.waited_at, self.at_rest = record.waited_at, False
                 self.size += weight(record)
                 if not schema:
@@ -501,6 +506,8 @@ class History(Struct):
         count = max(through - self.events_dropped, 0)
         self.size -= sum(RECORD_BYTES + len(value) for _, value in self.events[:count])
         del self.events[:count]
+        for number in range(count):
+            self.size -= len(self.replaced.pop(self.events_dropped + number + 1, ""))
         self.events_dropped += count
         for number in [number for number in self.asked if number <= self.events_dropped]:
             self.size -= len(self.asked.pop(number))

@@ -143,7 +143,7 @@ def _stub_for(record: Record, size: int) -> Spilled:
         case Opened() | Restarted():
             return Spilled(replace(record, args=b""), size)
         case EventEmitted():
-            return Spilled(replace(record, value=b"", schema=b""), size)
+            return Spilled(replace(record, value=b"", schema=b"", replaces=""), size)
         case Halted():
             return Spilled(replace(record, reason="", unrun={}), size)
         case Saved():

@@ -95,6 +95,8 @@ class EventEmitted(_Record, tag=4):
     client sees the event one commit before the `Rested` that follows, and this covers that gap."""
     all_read: bool = False
     """The first agent has read every message that earlier records have delivered."""
+    replaces: str = ""
+    """The ids of the futures whose live text it replaces, with commas between."""
 
 
 class Restarted(_Record, tag=5):

@@ -25,6 +25,9 @@ from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES
 
 _FAILURE = msgspec.json.Decoder(Raised)
 _EMIT, _QUESTION = CallKind.EMIT, CallKind.QUESTION
+_WITH_TEXT = CallKind.MODEL, CallKind.TOOL, CallKind.METHOD, CallKind.AGENT
+REPLACED_MAX = 1000
+"""The most calls that an event names."""
 _MADE_TOO_LATE = -(1 << 62)
 """A value of `Work.waiting`: a dependency failed before the call was made. All below 0 fail."""
 
@@ -32,7 +35,7 @@ _MADE_TOO_LATE = -(1 << 62)
 class PendingCalls:
     __slots__ = (
         "_advancing", "_fresh", "_loop", "_queue", "cancels", "cause", "errors", "fed", "frozen",
-        "next_index", "open", "unhandled", "withdrawals",
+        "next_index", "open", "unhandled", "unreplaced", "withdrawals",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, first_index: int) -> None:
@@ -45,6 +48,8 @@ class PendingCalls:
         """How many open calls have been cancelled, and only wait for the host to confirm it."""
         self.cause: tuple[int, ...] = ()
         """The index of the entry being fed."""
+        self.unreplaced: list[int] = []
+        """The calls that have ended since the last event, whose live text the next replaces."""
         self.fed = 0
         self.frozen = False
         """The run is being abandoned, so nothing starts."""
@@ -156,6 +161,7 @@ class PendingCalls:
         work.holes, work.started = (), self.fed
         self._fresh.append(work)
         if call.kind is _EMIT or call.kind is _QUESTION:
+            call.replaces, self.unreplaced = tuple(self.unreplaced[-REPLACED_MAX:]), []
             self._leave_call_queue(work)
 
     def is_resting(self) -> bool:
@@ -177,6 +183,8 @@ class PendingCalls:
     def deliver(self, work: Work, entry: Entry) -> None:
         future = work.future
         future.timing = timing = entry.timing
+        if work.call.kind in _WITH_TEXT and not is_done(future):
+            self.unreplaced.append(entry.index)
         if self._loop.rules < CONTRACT_RULES and timing is not None:
             future.timing = shown_timing(timing, self._loop.rules)
         if work.withdrawn >= 0 and not (is_done(future) or _is_failed_clean_up(entry)):
@@ -185,6 +193,7 @@ class PendingCalls:
         if is_done(future):
             work.abandon(entry)
             self._settle(work)
+            _keep_partial(work, entry)
         elif entry.status is OK:
             try:
                 value, data = work.accept(entry)
@@ -207,6 +216,8 @@ class PendingCalls:
         self._tell_dependents(work, succeeded=False)
         if 0 <= work.started < self.fed:
             self._withdraw(work)
+            if work.call.kind in _WITH_TEXT:
+                self.unreplaced.append(work.call.index)
             if _has_left_its_chat(work) and work.call_queue is not None:
                 work.step_aside()
                 self._queue += work.call_queue[1:2]
@@ -315,6 +326,15 @@ class PendingCalls:
         self._fresh.clear()
         self.unhandled.clear()
         del self._loop
+
+
+def _keep_partial(work: Work, entry: Entry) -> None:
+    """A reply that was whole before its cancellation arrived has been shown whole."""
+    if work.call.kind is CallKind.MODEL and entry.status is not OutcomeStatus.FAILED:
+        work.future._partial = bytes(entry.value)
+    for waiter in getattr(work, "settle_waiters", ()):
+        if not waiter.done():
+            waiter.set_result(None)
 
 
 def _has_left_its_chat(work: Work) -> bool:
