@@ -30,6 +30,14 @@ async def test_each_comes_back_to_its_own(shell, name, options):
     assert await shell("0.2", "pwd") == Output(0, "/tmp\n")
 
 
+@pytest.mark.parametrize("line", ["unset PWD", "PWD=/etc", "unset $(compgen -v) 2>/dev/null"])
+async def test_the_folder_is_the_real_one_whatever_the_variables_say(shell, line):
+    await shell("0.2", "cd /usr")
+    await shell("0.1", f"cd /tmp; {line}")
+    places = [(await shell(agent, "pwd -P")).text for agent in ("0.2", "0.1")]
+    assert places == ["/usr\n", "/tmp\n"]
+
+
 async def test_a_child_starts_where_its_ancestor_is(shell):
     await shell("0", "cd /usr")
     await shell("0.1", "cd /tmp")

@@ -70,7 +70,8 @@ _SET_UP = _TRAP + (
     # After an error inside `[[`, bash fails to parse another, so the prompt calls a function.
     # It passes the options on, since a command substitution turns some of them off.
     """_ended() { [[ $(_state "$@") == "$_new" ]] && builtin echo same; """
-    """builtin printf ' %q' at "${PWD-}" "${OLDPWD-}" "${DIRSTACK[@]:1}"; builtin echo; """
+    """builtin printf ' %q' at "${DIRSTACK-$(builtin pwd)}" "${OLDPWD-}" """
+    '"${DIRSTACK[@]:1}"; builtin echo; '
     'builtin echo "$_code"; }; '
     # These two take a place as `_ended` reports it: the folder, the one before, and the stack.
     '_move_to() { builtin cd -- "$1" || builtin return; builtin dirs -c; builtin unset OLDPWD; '
