@@ -8,11 +8,19 @@
 - **A stopping node is not a drained one.** A drained instance has been taken out of use: a call that only it could serve fails, the check of whether tenants may share caches ignores it, and it is forgotten after ten minutes. A stopping one is expected back. So the host has two flags, `drained` and `draining`.
 - **A host needs no entry,** because its heartbeat already says that it drains.
 - **Nothing is waited for that nobody could take over,** so Ctrl-C on one machine stays quick. An instance node also gives up once no host has been in touch for 2.5 s, and a host once the ledger has been away for 3 s.
-- **Saves are the exception.** After 20 s, or at once if there is no peer, a sandbox releases its bindings unasked and waits until the ledger shows that they are over. A host with no heir stays while a stopping node reports that it has directories.
+- **Saves are the exception.** After 20 s, or at once if there is no peer, a sandbox releases its bindings unasked. It writes each release that has a save to the ledger, as a **parting**, and exits. Whichever host next has the session commits it, then or after a restart, before it could have waited the lease out. Hosts delete a parting once its binding is over.
 
-**A wrong guess.** I first let a host exit as soon as it had no shards and saw a fit peer. When both hosts were signalled together, each still saw the other as fit, one handed its shard over, and both exited before the saves came. A host now waits a second before it believes in an heir. The simulated test found this on three of four runs.
+## Who commits the last saves
 
-**Rejected.** Stopping the sandboxes before the hosts in `stoker up` would have served only that command, and not `systemctl stop 'stoker@*'`. A setting for the 25 s was left out: `stoker drain` still serves calls of any length.
+| Design | What happened |
+|---|---|
+| The sandbox waits for a host's commit, and a host with no heir stays while a stopping node has directories | Built first. When both hosts were signalled together, each saw the other as fit and both exited, in three of four simulated runs. A second's wait cured that. A tester then lost files by stopping the hosts first, which no wait can cure, and in one of nine stops of `stoker up` on a busy machine, which was not traced |
+| `stoker up` stops the sandboxes first | Not built. It would serve only that command |
+| **Partings in the ledger** | Chosen. The order of the nodes and the timing no longer matter, and hosts need not stay |
+
+A backup that is taken before a host has committed a parting lacks that save.
+
+A setting for the 25 s was left out: `stoker drain` still serves calls of any length.
 
 ## What is left
 

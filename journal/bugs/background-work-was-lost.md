@@ -21,7 +21,7 @@ The sandbox saves an idle object's files before it ends the object. `Released` c
 |---|---|
 | Have the agent call `_save`, as after a failed call | The call would enter the journal at a time that no replay could repeat, and a parked session cannot make it |
 | Kill the object, and then save | Ending an object runs its finalizers, and a `TemporaryDirectory` inside the directory would be saved as deleted. Killing without them would leak what they clean up elsewhere |
-| The sandbox writes the save to the ledger itself | Only a shard's owner may name blobs. Sweeps, backups, quotas and moves would each need a second source |
+| The next sandbox reads the save from the ledger, with no record | Only a shard's owner may name blobs. Sweeps, backups, quotas and moves would each need a second source |
 | After an eviction, let the next result name the eviction's blobs | Two results could then name one blob, and forgetting the undone one would free it |
 | Take a new snapshot too | Files could always be ahead of the snapshot, since it is taken before they are copied. It would need a call |
 

@@ -150,6 +150,10 @@ class Membership:
     async def enrol(self, member: EnrolledNode) -> None:
         await self._change([], Put(MEMBERS + member.name.encode(), stored.encode(member)))
 
+    async def announce(self, *writes: Write) -> None:
+        """Make these with a new version, at which every node looks again."""
+        await self._change([], *writes)
+
     async def set_draining(
         self, name: str, draining: bool, still_wanted: Callable[[], bool] = lambda: True
     ) -> None:

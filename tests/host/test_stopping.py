@@ -4,11 +4,12 @@ import asyncio
 
 import pytest
 
+from stoker.protocol.bindings import PARTINGS
 from stoker.system.stopping import STOP_S
 from tests.host.rig import reach, simulated, turn
 from tests.host.test_background_work import leave_memory, work_in_the_background
-from tests.host.test_directories import begin
-from tests.host.test_history_in_blobs import owner
+from tests.host.test_directories import begin, ledger_items
+from tests.host.test_history_in_blobs import SWEPT_S
 
 INSTANCES = "instances-0", "instances-1"
 
@@ -78,25 +79,24 @@ async def test_a_rolling_deploy_runs_no_call_twice_and_waits_out_no_lease(c):
 
 
 @pytest.mark.parametrize("is_in_memory", [True, False])
-@pytest.mark.parametrize("who", ["sandboxes", "all", "hosts first"])
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("who", ["sandboxes", "all at once", "hosts first"])
 @simulated(shards=1)
-async def test_background_work_is_saved_though_nobody_takes_over(c, who, is_in_memory, seed):
+async def test_background_work_is_saved_though_nobody_takes_over(c, who, is_in_memory):
     session, breaches = await begin(c)
     await turn(session, "a")
     work_in_the_background(c)
     if not is_in_memory:
         await leave_memory(c)
-
-    async def stop(name, after_s):
-        await asyncio.sleep(after_s)
-        await c.stop(name)
-
-    names, first = INSTANCES if who == "sandboxes" else list(c.running), owner(c)
-    delays = {name: 0.0 if name == first else 0.3 if name in c.hosts else 0.6 for name in names}
-    stops = (stop(name, delays[name] * (who == "hosts first")) for name in names)
-    assert await took_s(asyncio.gather(*stops)) < 8
-    for name in names:
+    names = INSTANCES if who == "sandboxes" else list(c.running)
+    for host in list(c.hosts) if who == "hosts first" else ():
+        await c.stop(host)
+        await asyncio.sleep(20)
+    stops = (c.stop(name) for name in names if name in c.running)
+    assert await took_s(asyncio.gather(*stops)) < 2
+    for name in names:  # The hosts come first.
         c.start(name)
+        await asyncio.sleep(SWEPT_S * (name == "global-0" and is_in_memory))
     await reach(lambda: all(host.ready for host in c.hosts.values()))
     assert await turn(session, "b") == ["a+b", 1] and not breaches
+    await asyncio.sleep(60)
+    assert not await ledger_items(c, PARTINGS)

@@ -6,6 +6,7 @@ from typing import Protocol, runtime_checkable
 from msgspec import Struct
 
 from stoker.policy.interface import Evict, Rank
+from stoker.protocol.bindings import Parting
 from stoker.protocol.deltas import Delta
 from stoker.protocol.grace import Contact, Counted
 from stoker.protocol.outcomes import Result, Saved
@@ -145,14 +146,13 @@ class NodeSandboxes(Protocol):
         """Whether workers are up and the lease holds."""
 
     @property
-    def has_files(self) -> bool:
-        """Whether there are directories, or saves of them that have yet to commit."""
-
-    @property
     def has_bindings(self) -> bool: ...
 
-    def leave(self) -> None:
-        """End every object, and save the idle ones' files. Repeat it until none `has_files`."""
+    def leave(self) -> bool:
+        """End every object, and save the idle ones' files. Repeat it while it returns True."""
+
+    def partings(self) -> list[Parting]:
+        """After `leave`: the saves that may not have committed."""
 
     def start(self, run: Run) -> None:
         """Enforces `run.timeout_s`. `run.instance` names the sandbox."""

@@ -3,6 +3,8 @@
 import asyncio
 import logging
 from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from stoker.config import SANDBOX_POOL
@@ -23,9 +25,13 @@ from stoker.control.executors import ListingEngine, ModelServer, NodeSandboxes
 from stoker.control.first_lists import FirstLists
 from stoker.control.owners import IN_TOUCH_S
 from stoker.control.switchboard import Switchboard
+from stoker.ledger.batching import in_batches
+from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, LedgerUnavailable
+from stoker.ledger.retry import with_retries
 from stoker.membership import EnrolledNode, Membership
 from stoker.net.frames import PIECE_BYTES
 from stoker.policy import failsafe
+from stoker.protocol import stored
 from stoker.protocol.grace import Contact
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result, Saved
@@ -42,7 +48,7 @@ from stoker.protocol.steps import (
     Sync,
     Texts,
 )
-from stoker.system.stopping import CALLS_S, NOTICE_S, STOP_S, wait_while
+from stoker.system.stopping import CALLS_S, NOTICE_S, SAVES_S, STOP_S, wait_while
 
 log = logging.getLogger(__name__)
 
@@ -127,24 +133,26 @@ class InstanceNode:
         known_s = now() + NOTICE_S
 
         def is_worth_waiting() -> bool:
-            pools = self._pools_with_heirs() if self._hears_a_host(IN_TOUCH_S) else ()
+            pools = self._pools_with_heirs() if self._hears_a_host() else ()
             held = [it for it in self.board.controllers.values() if it.instance.pool in pools]
             if held and (now() < known_s or any(True for it in held for _ in it.steps())):
                 return True
             return SANDBOX_POOL in pools and bool(self._sandboxes and self._sandboxes.has_bindings)
 
         await wait_while(is_worth_waiting, began_s + CALLS_S)
-        if (sandboxes := self._sandboxes) is not None:
+        if self._sandboxes is not None:
+            await wait_while(self._sandboxes.leave, began_s + SAVES_S)
+            puts = [(each.key, stored.encode(each)) for each in self._sandboxes.partings()]
+            with suppress(LedgerUnavailable):
+                for batch in in_batches(puts, TXN_OPS_MAX - 1, TXN_BYTES_MAX):
+                    write = partial(self._membership.announce, *batch)
+                    await with_retries(write, began_s + STOP_S - now())
+                    puts = puts[len(batch) :]
+            if puts or self._sandboxes.leave():
+                log.error("some files that background programs wrote could not be saved in time")
 
-            def is_saving() -> bool:
-                sandboxes.leave()
-                return sandboxes.has_files and self._hears_a_host(2 * IN_TOUCH_S)
-
-            await wait_while(is_saving, began_s + STOP_S)
-            self._report()
-
-    def _hears_a_host(self, within_s: float) -> bool:
-        since_s = self._loop.time() - within_s
+    def _hears_a_host(self) -> bool:
+        since_s = self._loop.time() - IN_TOUCH_S
         return any(at_s > since_s for at_s in self.board.owners.synced_s.values())
 
     def _pools_with_heirs(self) -> set[str]:
@@ -247,10 +255,7 @@ class InstanceNode:
         self._report()
 
     def _report(self) -> None:
-        has_files = self._sandboxes is not None and self._sandboxes.has_files
-        self.board.report(
-            self._loop.time(), self._ctx.warnings.values(), self._runs_tools, has_files
-        )
+        self.board.report(self._loop.time(), self._ctx.warnings.values(), self._runs_tools)
         self._flush()
 
     async def _tick(self) -> None:

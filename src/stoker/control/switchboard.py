@@ -222,7 +222,6 @@ class Switchboard:
         now: float,
         warnings: Iterable[str] = (),
         runs_tools: bool = False,
-        has_files: bool = False,
     ) -> None:
         """Send the loads, and forget the peers that have stopped sending theirs."""
         for name in [name for name, heard_s in self._heard_s.items() if now - heard_s > SILENCE_S]:
@@ -231,9 +230,7 @@ class Switchboard:
                 mover.loads.pop(name, None)
         self._drop_orphans(now)
         loads = self._loads
-        report = Report(
-            self._node, self._incarnation, [*loads.values()], [*warnings], runs_tools, has_files
-        )
+        report = Report(self._node, self._incarnation, [*loads.values()], [*warnings], runs_tools)
         for address in self._listeners:
             self.outbox.append(SendMessage(address, report))
         for address, names in self._peer_nodes.items():

@@ -13,6 +13,7 @@ from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.heartbeat import HEARTBEAT_S
+from stoker.host.cluster.partings import Partings
 from stoker.host.cluster.peers import Peers
 from stoker.host.cluster.presence import Presence
 from stoker.host.cluster.standing import objection_to
@@ -93,6 +94,7 @@ class Host:
         self._rt = rt = Runtime(ctx, {**program.versions(), **ours}, workers)
         rt.state.code = program.code
         rt.state.previous = frozenset(program.versions()) - {program.version}
+        self._partings = Partings(ctx.ledger, rt)
         self._space = SpaceMonitor(ctx, lambda *pauses: rt.handle(events.TenantsPaused(*pauses)))
         rt.judge_space = self._space.review_growth
         self._admission = AdmissionControl(rt, self._space.quotas)
@@ -103,7 +105,7 @@ class Host:
         self._peers = peers = Peers(
             ctx, self._owned_shards, self._membership, tuple(program.versions())
         )
-        self._stopping = Stopping(ctx.incarnation, peers, self._membership)
+        self._stopping = Stopping(ctx.incarnation, peers)
         self._owned_shards.reconciler.membership_version = peers.membership_version
         self._owned_shards.reconciler.blob_shares = self._space.blob_shares
         self._exporter = Exporter(
@@ -180,6 +182,7 @@ class Host:
         return {
             "retiring drained nodes": partial(self._presence.retire_drained, monitor),
             "pushing live text": self._live.run,
+            "committing stopped sandboxes' saves": self._partings.run,
             "watching the other hosts": self._router.watch_hosts,
             "comparing with other cells": self.cells.run,
             "moving shards": partial(self._exporter.run, plan),
@@ -280,7 +283,6 @@ class Host:
         match message:
             case steps.Report():
                 self._rt.handle(events.Reported(address, message))
-                self._stopping.on_report(message)
                 self._presence.on_heard([message.incarnation], self._rt.now())
             case steps.Holding():
                 self._owned_shards.reconciler.on_holding(address, message)
@@ -378,6 +380,7 @@ class Host:
             for manager in self._owned_shards.managers.values() if membership.leaving else ():
                 manager.review_warm_soon()
             self._presence.on_membership()
+            self._partings.on_membership()
             self.cells.stir()
             self._operations.on_membership()
             self._owned_shards.reconciler.announce_membership()

@@ -12,8 +12,10 @@ from typing import ClassVar
 from msgspec import DecodeError, Struct
 
 from stoker.protocol import stored
+from stoker.protocol.outcomes import Saved
 
 REVOCATIONS = b"revoked/"
+PARTINGS = b"directory/parting/"
 
 
 class Binding(Struct, array_like=True, frozen=True):
@@ -26,6 +28,18 @@ class Binding(Struct, array_like=True, frozen=True):
     fence: int
     grace_s: float = 0.0
     """The grace of the holder's node, which a later owner of the shard may never have known."""
+
+
+class Parting(Struct, array_like=True, frozen=True):
+    """A `Released` that a sandbox leaves in the ledger as it stops, as no host may be running."""
+
+    stored_format: ClassVar[int] = 6
+    binding: Binding
+    saved: tuple[Saved, ...]
+
+    @property
+    def key(self) -> bytes:
+        return PARTINGS + f"{self.binding.session}/{self.binding.fence}".encode()
 
 
 def binding_key(session: str) -> bytes:

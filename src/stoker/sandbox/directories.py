@@ -181,10 +181,6 @@ class Directories:
         else:
             self._finish(held, job, result if held.files.is_in_place else self._displaced(job))
 
-    @property
-    def holds_any(self) -> bool:
-        return bool(self._held)
-
     def surplus(self) -> list[str]:
         """The idle objects that must go, since the disk or the memory is nearly full."""
         if not self._held or not (self._room.tight(0) or self._disk_is_tight()):

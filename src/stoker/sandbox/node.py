@@ -12,7 +12,7 @@ from stoker.control.executors import NodeSandboxes, SandboxListener
 from stoker.ledger.interface import Items, LedgerUnavailable, Range
 from stoker.limits import LEASE_S
 from stoker.protocol import stored
-from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
+from stoker.protocol.bindings import Binding, Parting, binding_key, revocations_prefix
 from stoker.protocol.grace import Contact, Counted, Moment
 from stoker.protocol.outcomes import OK, Result, Retry, Saved, failed
 from stoker.protocol.steps import BlobShares, Discard, Release, Run
@@ -86,10 +86,6 @@ class SandboxNode:
         return self._runner.ready and self._now() < self.state.lease_until
 
     @property
-    def has_files(self) -> bool:
-        return self._directories.holds_any or self.state.has_saves
-
-    @property
     def has_bindings(self) -> bool:
         return self.state.has_bindings
 
@@ -128,9 +124,13 @@ class SandboxNode:
         self.state.release(message)
         self._flush_soon()
 
-    def leave(self) -> None:
-        self.state.leave()
+    def leave(self) -> bool:
+        is_saving = self.state.leave()
         self._flush_soon()
+        return is_saving
+
+    def partings(self) -> list[Parting]:
+        return self.state.partings()
 
     def on_shares(self, shares: BlobShares) -> None:
         self._directories.save_room.shares = shares

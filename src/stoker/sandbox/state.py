@@ -13,7 +13,7 @@ from math import inf
 from typing import NamedTuple
 
 from stoker.limits import LEASE_S
-from stoker.protocol.bindings import Binding
+from stoker.protocol.bindings import Binding, Parting
 from stoker.protocol.outcomes import OK, Result, Retry, Saved, failed, manifest_in
 from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
 from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
@@ -56,12 +56,17 @@ class _Session:
     objects: dict[str, _Object] = field(default_factory=dict)
     owed: dict[int, str] = field(default_factory=dict)
     """Dead fences to announce, with their instances, once no doomed object is left."""
+    last: Binding | None = None
+    """The last one that it has had, even if that has lapsed or been released."""
     saved: dict[str, Saved] = field(default_factory=dict)
-    """What its objects saved as they left, until the ledger shows that `saved_fence` is over."""
-    saved_fence: int = -1
+    """What its objects saved as they left, until the ledger shows that `last` is over."""
     unread: int = 0
     """Reads of its binding that are wanted or under way."""
     touched: bool = True
+
+    @property
+    def last_fence(self) -> int:
+        return self.last.fence if self.last else -1
 
 
 class Freed(NamedTuple):
@@ -92,8 +97,6 @@ class SandboxState:
         self._sessions: dict[str, _Session] = {}
         self._session_of: dict[str, _Session] = {}
         self._wanted: dict[str, list[SandboxJob]] = {}
-        self._with_saves: set[_Session] = set()
-        """The sessions whose `saved` is not empty."""
         self._dying_by: dict[str, float] = {}
         self._term = 0
         self.lease_until = -inf
@@ -158,8 +161,6 @@ class SandboxState:
                 held.version = f"{self._incarnation}.{job.number}{result.state_version}"
                 result.state_version = held.version
                 session.saved.pop(target.object, None)  # The result has those files too.
-                if not session.saved:
-                    self._with_saves.discard(session)
             self._advance(session, target.object, held)
 
     def gone(self, object_id: str) -> None:
@@ -177,7 +178,6 @@ class SandboxState:
         held.saving = False
         if saved is not None:
             session.saved[object_id] = saved
-            self._with_saves.add(session)
         self._advance(session, object_id, held)
 
     def evict(self, object_id: str, with_files: bool) -> bool:
@@ -203,24 +203,23 @@ class SandboxState:
         session = self._session(message.session, message.shard)
         self._kill_fence(session, message.fence, message.instance, message.saves)
 
-    def leave(self) -> None:
-        """Release every binding unasked, and read whether earlier saves have committed."""
+    def leave(self) -> bool:
+        """Release every binding unasked. Returns whether some parting is not complete yet."""
+        is_saving = False
         for session in self._sessions.values():
-            if binding := session.binding:
-                self._kill_fence(session, binding.fence, binding.instance, saves=True)
-            elif session.saved and not session.unread:
-                self._want_read(session)
-            for object_id, held in session.objects.items():  # A lapse has left their files.
-                if not (held.present or held.saving):
-                    self._runner.remove(object_id)
+            if (last := session.last) and last.fence > session.dead_to:
+                self._kill_fence(session, last.fence, last.instance, saves=True)
+            is_saving |= any(held.saving for held in session.objects.values())
+            is_saving |= bool(session.saved) and _dying(session)
+        return is_saving
+
+    def partings(self) -> list[Parting]:
+        quiet = (it for it in self._sessions.values() if it.saved and not _dying(it))
+        return [Parting(it.last, (*it.saved.values(),)) for it in quiet if it.last]
 
     @property
     def has_bindings(self) -> bool:
         return any(session.binding for session in self._sessions.values())
-
-    @property
-    def has_saves(self) -> bool:
-        return bool(self._with_saves)
 
     def renewed(self, sent_at: float, now: float, revocations: Iterable[Binding]) -> bool:
         """Take the answer to a read of the revocations, and say whether it came in time."""
@@ -231,7 +230,7 @@ class SandboxState:
                 continue
             if revoked.fence > session.dead_to:
                 self._kill_fence(session, revoked.fence, revoked.instance)
-            if revoked.fence >= session.saved_fence:
+            if revoked.fence >= session.last_fence:
                 for object_id, held in session.objects.items():
                     self._stop_saving(object_id, held)  # It might outlast the lease.
             if self.lease_until > now and _dying(session):
@@ -292,11 +291,10 @@ class SandboxState:
             binding = None
         if session.binding and session.binding != binding:
             self._kill_fence(session, session.binding.fence, session.binding.instance)
-        if binding is None or binding.fence != session.saved_fence:
+        if binding is None or binding.fence != session.last_fence:
             session.saved.clear()
-            self._with_saves.discard(session)
         if binding and binding.fence > session.dead_to:
-            session.binding, session.saved_fence = binding, binding.fence
+            session.binding = session.last = binding
         for job in read.jobs:
             if job.verdict is None and _serves(session, job):
                 self._admit(session, job)
@@ -387,7 +385,7 @@ class SandboxState:
             session.binding = None
             for object_id, held in session.objects.items():
                 self._doom(session, object_id, held, Refusal.UNBOUND, saves=saves)
-        if not saves and fence >= session.saved_fence:
+        if not saves and fence >= session.last_fence:
             for object_id, held in session.objects.items():
                 self._stop_saving(object_id, held)
         session.owed[fence] = instance
@@ -460,7 +458,7 @@ class SandboxState:
         if (session.owed or session.id in self._dying_by) and not _dying(session):
             self._dying_by.pop(session.id, None)
             for fence, instance in session.owed.items():
-                saved = tuple(session.saved.values()) if fence == session.saved_fence else ()
+                saved = tuple(session.saved.values()) if fence == session.last_fence else ()
                 self.notices.append(Freed(instance, session.id, session.shard, fence, saved))
             session.owed.clear()
 

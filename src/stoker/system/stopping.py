@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 STOP_S = 25.0
 """Kubernetes kills a process after 30 s, and systemd after 90 s."""
-CALLS_S = 20.0
-"""A sandbox then gives up its running calls, and has the rest of the time to save directories."""
+CALLS_S, SAVES_S = 20.0, 24.0
+"""An instance node then gives up its running calls, and then the directories that are unsaved."""
 NOTICE_S = 1.0
 """How long it may take to enrol as stopping, and then for every host to read that."""
 _POLL_S = 0.02

@@ -63,6 +63,7 @@ from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import DRAINING, LINEAGE, SETTINGS, TICKET_KEY, VERSION
 from stoker.protocol import stored
+from stoker.protocol.bindings import PARTINGS
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in
 
@@ -74,7 +75,7 @@ _SHARD_RANGES_MAX = 64
 _SESSIONS = (Range.key(UPTIME_KEY), *map(Range.prefix, (HEADS, b"log/", b"row/")))
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY), Range.key(TURN_KEY))
 _WRITTEN = (*_STAMPS, *large_values.ranges(SERVED_WITH_KEY), Range.key(LINEAGE))
-_NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
+_NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, *map(Range.prefix, (DRAINING, PARTINGS)))
 """The restored cluster has nodes of its own, and the restore writes the rest anew."""
 
 
