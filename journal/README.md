@@ -186,6 +186,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 
 ## Tenants, deploys and operating
 
+- [Groups and labels](groups.md)
 - [Counting usage exactly once, and tenants with no restart](usage.md)
 - [Sharing a host between tenants' requests](noisy-clients.md)
 - [Where the promise beside a noisy tenant stands](noisy-neighbours.md)
