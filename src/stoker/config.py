@@ -144,8 +144,8 @@ class ClusterConfig(_Table, kw_only=True):
     frame_log: bool = False
     """Hosts write steps' records to the members' disks, and only a tip to etcd, whose file then
     stays small enough for a member to return under load. It is off until that has been shown on
-    many machines, and a forced start can go past a lost frame. Turn it on to try a cell of
-    thousands of steps a second. It can be turned off again. See journal/log-in-frames.md."""
+    many machines. Turn it on to try a cell of thousands of steps a second. It can be turned off
+    again. See journal/log-in-frames.md."""
     lease_grace_s: Annotated[float, Meta(ge=0, le=600)] = 0.0
     """How long objects and their running methods outlast an outage of the ledger. `stoker init`
     sets it. It is off otherwise, since objects wait this long after every node has restarted at

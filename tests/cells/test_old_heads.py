@@ -19,11 +19,10 @@ from stoker.host.moving.transfer import ShardTransfer
 from stoker.host.shards.heads import decode_head
 from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.records import Head, head_key, log_key
-from stoker.ledger.history import DOUBT_KEY, new_doubt
+from stoker.ledger.history import DOUBT_KEY, FOUNDING_KEY, new_doubt
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.supervisor.admission import RESCUE
-from stoker.ledger.supervisor.raft_membership import FOUNDING_KEY
 from stoker.protocol import stored
 from tests.cells.test_growing import add, cluster, counts, first_cell, in_virtual_time
 from tests.host.rig import turn

@@ -156,7 +156,8 @@ async def test_a_member_does_not_defragment_without_room_for_the_second_file(tmp
 
 
 @pytest.mark.parametrize("follower", ["lags", "is ready", "is frozen"])
-def test_a_pass_waits_for_a_member_that_is_still_busy_with_the_last(tmp_path, follower):
+@pytest.mark.parametrize("has_frames", [False, True])
+def test_a_pass_waits_for_a_member_that_is_still_busy_with_the_last(tmp_path, follower, has_frames):
     class Leader(Member):
         passes = 0
 
@@ -176,8 +177,8 @@ def test_a_pass_waits_for_a_member_that_is_still_busy_with_the_last(tmp_path, fo
         maintenance = maintenance_of(leader, tmp_path)
         maintenance._leading, maintenance._used_bytes = True, 100
         with suppress(TimeoutError):
-            await asyncio.wait_for(maintenance.keep_compacting(), 350)
+            await asyncio.wait_for(maintenance.keep_compacting(lambda: has_frames), 350)
 
     leader = Leader(True, 10, 10, set())
     sim.run(run())
-    assert leader.passes == (2 if follower == "lags" else 11)
+    assert leader.passes == (2 if follower == "lags" and not has_frames else 11)

@@ -121,15 +121,14 @@ class FrameChecker:
 
     def _check_laggards(self, names):
         """A forced start could take the ledger back to such a member's copy."""
-        members = self._ledger.disks.members
-        lagging = [it for it in members if it.lags and it is not self._storm.spoiled]
-        self._frozen = {
-            it: self._frozen.get(it) or [name for name in names if self._keeps(it, name)]
-            for it in lagging
-        }
-        for member, kept in self._frozen.items():
-            gone = [name for name in kept if not self._keeps(member, name)]
-            self._expect("unsafe_to_force", member.name, gone, [])
+        earlier, self._frozen = self._frozen, {}
+        for member, lag in self._storm.frozen.items():
+            if member is not self._storm.spoiled:
+                same_lag, kept = earlier.get(member, (None, []))
+                kept = kept if same_lag is lag else [n for n in names if self._keeps(member, n)]
+                self._frozen[member] = lag, kept
+                gone = [name for name in kept if not self._keeps(member, name)]
+                self._expect("unsafe_to_force", member.name, gone, [])
 
     def leftovers(self):
         files = [it.name for it in self._ledger.disks.members if it.disk.segments.numbers()]
@@ -184,7 +183,7 @@ class FramedTrial(Trial):
         self.evidence.expect("leak", "frames", left, [])
 
 
-class FramedMovingTrial(FramedTrial, MovingTrial):
+class FramedMovingTrial(MovingTrial, FramedTrial):
     def __init__(self, seed):
         super().__init__(seed)
         keys_of = self.crossings._keys

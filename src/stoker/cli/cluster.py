@@ -290,4 +290,21 @@ def force_start(config: Path, name: str, alone: bool) -> None:
     click.echo(members.force_start(read_config(config), name, alone))
 
 
+@ledger.command()
+@config_argument
+@click.option("--cell", default=0, show_default=True, help="The cell whose ledger was forced.")
+@click.confirmation_option(prompt="Confirmed writes will be lost. Go on?")
+def give_up_frames(config: Path, cell: int) -> None:
+    """Let sessions go on without the frames that no running member has.
+
+    Run it only if hosts report missing frames after a forced start, and the other members' disks
+    are lost for good. Stop the cell's nodes first. Each session goes back to before the first
+    frame that may have held one of its records.
+    """
+    from stoker.cluster.configuration.configfile import read_config
+    from stoker.cluster.data.lost_frames import give_up_lost_frames
+
+    click.echo(asyncio.run(give_up_lost_frames(read_config(config), cell)))
+
+
 COMMANDS: list[click.Command] = [dev, up, node, init, check, certs, token, backup, restore, ledger]

@@ -20,7 +20,9 @@ from stoker.frames.messages import (
     FrameRequest,
     FrameServerLink,
     FramesUnavailable,
+    HeldFrames,
     JournalState,
+    ListFrames,
     PinFrames,
     ReadPieces,
 )
@@ -78,10 +80,16 @@ class Frames:
         return False
 
     async def state_of(self, name: str) -> JournalState:
-        member = next(each for each in self._members if each.name == name)
-        state = (await ask(member, DescribeFrames())).state
+        """Raises `FramesUnavailable`, as does the next."""
+        state = (await ask(self._member(name), DescribeFrames(), CONFIRM_S)).state
         assert state is not None
         return state
+
+    async def held_by(self, name: str) -> dict[str, HeldFrames]:
+        return (await ask(self._member(name), ListFrames())).logs
+
+    def _member(self, name: str) -> FrameServerLink:
+        return next(each for each in self._members if each.name == name)
 
     async def _from_majority(self, request: FrameRequest, within_s: float = inf) -> None:
         """The other members' answers are not waited for. They fill their own gaps."""

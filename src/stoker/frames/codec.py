@@ -15,6 +15,14 @@ from stoker.protocol import stored
 _HEAD = struct.Struct("!IQ")
 
 
+class Birth(Struct, array_like=True, frozen=True):
+    """When a log got its tip. Revisions can be compared only within one history."""
+
+    history: bytes
+    """It changes with a start alone or a restore. An empty member has none."""
+    revision: int
+
+
 class ShardPiece(Struct, array_like=True, gc=False):
     """What one commit adds to one shard's log."""
 
@@ -26,8 +34,7 @@ class ShardPiece(Struct, array_like=True, gc=False):
 class Frame(Struct, array_like=True, gc=False):
     stored_format: ClassVar[int] = 6
     log: str
-    birth: int
-    """The ledger's revision at which the log got its tip."""
+    birth: Birth
     number: int
     pieces: list[ShardPiece]
 

@@ -2,6 +2,9 @@
 
 Frames that arrive during one sync share the next. The index is in memory, and lists a frame only
 once it is synced. Only the files are used off the event loop.
+
+Appends block the loop instead. Requests then gather in their sockets for the next sync, and no
+commit waits for two threads to hand each other the interpreter.
 """
 
 import asyncio
@@ -17,7 +20,7 @@ from typing import Protocol, TypeVar
 from msgspec import Struct
 
 from stoker.frames import codec, runs
-from stoker.frames.codec import Frame
+from stoker.frames.codec import Birth, Frame
 from stoker.frames.messages import HeldFrames
 from stoker.frames.needs import Needs
 from stoker.frames.runs import Runs
@@ -40,6 +43,10 @@ class Offload(Protocol):
     def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
 
 
+async def on_the_loop(work: Callable[[], T]) -> T:
+    return work()
+
+
 class Place(Struct, gc=False):
     """Where a frame is, and which shards have a piece in it."""
 
@@ -51,7 +58,7 @@ class Place(Struct, gc=False):
 
 @dataclass(slots=True)
 class _Log:
-    birth: int
+    birth: Birth
     places: dict[int, Place] = field(default_factory=dict)
     runs: Runs = field(default_factory=list)
 
@@ -65,12 +72,12 @@ class _Segment:
 
 
 class Journal:
-    def __init__(self, files: Segments, offload: Offload) -> None:
+    def __init__(self, files: Segments, offload: Offload, write: Offload) -> None:
         self.loaded = asyncio.Event()
         """It has read the files of its earlier runs. It takes new frames meanwhile."""
         self.has_room = True
         self._files = files
-        self._offload = offload
+        self._offload, self._run_write = offload, write
         self._loop = asyncio.get_running_loop()
         self._logs: dict[str, _Log] = {}
         self._segments: dict[int, _Segment] = {}
@@ -86,6 +93,9 @@ class Journal:
     @property
     def used_bytes(self) -> int:
         return sum(segment.size for segment in self._segments.values())
+
+    def has(self, frame: Frame) -> bool:
+        return frame.log in self._logs and frame.number in self._logs[frame.log].places
 
     def runs_of(self, log: str) -> Runs:
         return held.runs if (held := self._logs.get(log)) else []
@@ -104,18 +114,15 @@ class Journal:
 
     # Writing
 
-    def append(self, frames: Sequence[bytes], done: Callable[[str], None]) -> None:
+    def append(self, frames: Sequence[tuple[Frame, bytes]], done: Callable[[str], None]) -> None:
         """`done` gets an empty string once all are synced, or else the reason why not."""
-        decoded = [(frame, data) for data in frames if (frame := codec.decode(data))]
-        if len(decoded) < len(frames):
-            done("a frame was damaged on its way")
-        elif not self.has_room:
+        if not self.has_room:
             done(f"its disk has under {FREE_BYTES_MIN // MIB} MiB free")
         elif self._queued_bytes > UNSYNCED_BYTES_MAX:
             done("its disk is too slow")
         else:
-            self._queued += decoded
-            self._queued_bytes += sum(map(len, frames))
+            self._queued += frames
+            self._queued_bytes += sum(len(data) for _, data in frames)
             self._waiters.append(done)
             self._wanted.set()
 
@@ -141,7 +148,7 @@ class Journal:
             segment = self._segments[self._newest] = _Segment(now)
         number = self._newest
         try:
-            await self._offload(partial(self._add, number, b"".join(data for _, data in group)))
+            await self._run_write(partial(self._add, number, b"".join(data for _, data in group)))
         except OSError:
             segment.begun_s = -inf  # Nobody knows what its end now holds.
             raise

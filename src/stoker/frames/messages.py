@@ -9,7 +9,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from stoker.errors import Unavailable
-from stoker.frames.codec import ShardPiece
+from stoker.frames.codec import Birth, ShardPiece
 from stoker.frames.runs import Runs
 
 PIN_S = 60.0
@@ -57,7 +57,7 @@ FrameRequest = AppendFrame | ReadPieces | CopyFrames | ListFrames | PinFrames | 
 
 
 class HeldFrames(Struct, array_like=True):
-    birth: int
+    birth: Birth
     runs: Runs
 
 

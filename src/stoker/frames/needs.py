@@ -4,25 +4,30 @@ from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
 from stoker.frames import runs
+from stoker.frames.codec import Birth
 from stoker.frames.runs import ENDLESS, Runs
 
 
 class Needs(NamedTuple):
     """A frame that is not needed never will be, so an old snapshot errs only towards keeping."""
 
+    history: bytes | None
+    """As in `Birth`. None before the first snapshot."""
     revision: int
     tips: Mapping[str, int]
     named: Mapping[str, Runs]
     """By log: the frames that some shard's sources name."""
     open_logs: frozenset[str]
 
-    def of(self, log: str, birth: int) -> Runs:
-        if (tip := self.tips.get(log)) is None:
-            return [] if birth <= self.revision else [(1, ENDLESS)]
-        return runs.union([*self.named.get(log, ()), (tip + 1, ENDLESS)])
+    def of(self, log: str, birth: Birth) -> Runs:
+        if (tip := self.tips.get(log)) is not None:
+            return runs.union([*self.named.get(log, ()), (tip + 1, ENDLESS)])
+        if birth.history == self.history:
+            return [] if birth.revision <= self.revision else [(1, ENDLESS)]
+        return [] if self.history else [(1, ENDLESS)]
 
 
-EVERYTHING = Needs(0, {}, {}, frozenset())
+EVERYTHING = Needs(None, 0, {}, {}, frozenset())
 
 
 class MemberLedger(Protocol):

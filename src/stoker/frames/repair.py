@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import islice
 
-from stoker.frames import runs
+from stoker.frames import codec, runs
 from stoker.frames.client import CONFIRM_S, ask
 from stoker.frames.journal import Journal
 from stoker.frames.messages import (
@@ -73,8 +73,8 @@ class Repair:
         still read. The logs take turns, so that the newest frames of all come first."""
         pause_s = _ARRIVAL_S
         while wanted := [log for log, held in listed.items() if self._wanted(log, held)]:
-            self._note(peer, sum(runs.count(self._wanted(log, listed[log])) for log in wanted))
             await asyncio.sleep(pause_s)
+            self._note(peer, sum(runs.count(self._wanted(log, listed[log])) for log in wanted))
             pause_s = _ARRIVAL_S
             for log in wanted:
                 unasked = runs.without(self._wanted(log, listed[log]), self._asked.get(log, []))
@@ -100,7 +100,10 @@ class Repair:
         self._asked[log] = runs.union([*self._asked.get(log, ()), *batch])
         try:
             began = loop.time()
-            frames = (await ask(peer, CopyFrames(log, batch))).frames
+            copies = (await ask(peer, CopyFrames(log, batch))).frames
+            frames = [(frame, data) for data in copies if (frame := codec.decode(data))]
+            if len(frames) < len(copies):
+                raise FramesUnavailable("a frame was damaged on its way")
             rest_s = _REST_SHARE * (loop.time() - began)
             if frames:
                 synced: asyncio.Future[str] = loop.create_future()

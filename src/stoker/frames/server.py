@@ -6,8 +6,8 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from stoker.errors import Unavailable
-from stoker.frames import runs
-from stoker.frames.journal import Journal, Offload, Place
+from stoker.frames import codec, runs
+from stoker.frames.journal import Journal, Offload, Place, on_the_loop
 from stoker.frames.messages import (
     PIN_S,
     AppendFrame,
@@ -35,7 +35,9 @@ IDLE_LOG_S = 600.0
 _ANSWER_BYTES = 2 * MIB
 _ANSWER_FRAMES = 4000
 """Together they keep a read from holding appends up for over a few milliseconds."""
+_FIRST_LOOK_S = 0.2
 _DONE = FrameAnswer()
+_UNSURE = FrameAnswer("its copy of the ledger does not show the history that the log is of")
 
 
 class FrameServer:
@@ -45,8 +47,9 @@ class FrameServer:
         peers: Sequence[FrameServerLink],
         ledger: MemberLedger,
         offload: Offload = asyncio.to_thread,
+        write: Offload = on_the_loop,
     ) -> None:
-        self.journal = Journal(files, offload)
+        self.journal = Journal(files, offload, write)
         self._ledger = ledger
         self._needs = EVERYTHING
         self._repair = Repair(self.journal, peers, lambda: self._needs)
@@ -64,9 +67,7 @@ class FrameServer:
 
     def handle(self, request: FrameRequest, reply: Callable[[FrameAnswer], None]) -> None:
         if type(request) is AppendFrame:  # Every commit sends one, so it is spared a task.
-            return self.journal.append(
-                [request.frame], lambda error: reply(FrameAnswer(error) if error else _DONE)
-            )
+            return self._append(request.frame, reply)
 
         async def answer() -> None:
             try:
@@ -76,6 +77,15 @@ class FrameServer:
 
         self._tasks[task := asyncio.create_task(answer())] = None
         task.add_done_callback(self._tasks.pop)
+
+    def _append(self, data: bytes, reply: Callable[[FrameAnswer], None]) -> None:
+        """A frame of another history is stored but not confirmed, since it may be dropped."""
+        if (frame := codec.decode(data)) is None:
+            return reply(FrameAnswer("a frame was damaged on its way"))
+        done = _DONE if frame.birth.history == self._needs.history else _UNSURE
+        if self.journal.has(frame):  # A slow member may have copied it from a peer meanwhile.
+            return reply(done)
+        self.journal.append([(frame, data)], lambda why: reply(FrameAnswer(why) if why else done))
 
     async def _answer(self, request: FrameRequest) -> FrameAnswer:
         journal, repair = self.journal, self._repair
@@ -131,15 +141,17 @@ class FrameServer:
             earlier = self._needs
             with suppress(Unavailable):
                 self._needs = await self._ledger.needs()
+            history = self._needs.history
             try:
-                if self.journal.loaded.is_set() and self._clock() >= self._pinned_until:
+                is_pinned = self._clock() < self._pinned_until
+                if self.journal.loaded.is_set() and earlier.history == history and not is_pinned:
                     await self.journal.drop_unneeded(earlier)
                 await self.journal.take_stock()
             except OSError as error:
                 log.warning("cannot tidy the frames: %s", error.strerror)
             with suppress(Unavailable):
                 await self._forget_logs(self._needs)
-            await asyncio.sleep(LOOK_EVERY_S)
+            await asyncio.sleep(_FIRST_LOOK_S if history is None else LOOK_EVERY_S)
 
     async def _forget_logs(self, needs: Needs) -> None:
         now = self._clock()

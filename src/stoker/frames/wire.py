@@ -14,6 +14,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import count
 from math import inf
+from typing import cast
 
 import msgspec
 
@@ -28,12 +29,10 @@ BACKLOG_BYTES_MAX = 8 * MIB
 _REQUEST_BYTES = 1000
 """What a request counts for beside its bytes."""
 _MESSAGE_BYTES_MAX = 64 * MIB
-_BUFFER_BYTES = MIB
 _SILENCE_S = 5.0
 """After a partition, a silent connection would sit in TCP's backoff. A new one does not."""
 _RECONNECT_S = 0.25
 _HEAD = struct.Struct("!IQ")
-_BROKEN = (OSError, EOFError, ValueError, msgspec.DecodeError)
 _encode = msgspec.msgpack.Encoder().encode
 _REQUEST: msgspec.msgpack.Decoder[FrameRequest] = msgspec.msgpack.Decoder(FrameRequest)
 _ANSWER = msgspec.msgpack.Decoder(FrameAnswer)
@@ -46,36 +45,64 @@ def _message(serial: int, value: object) -> bytes:
     return _HEAD.pack(len(body), serial) + body
 
 
-async def _receive(reader: asyncio.StreamReader) -> tuple[int, bytes]:
-    size, serial = _HEAD.unpack(await reader.readexactly(_HEAD.size))
-    if size > _MESSAGE_BYTES_MAX:
-        raise ValueError("it is not a frame server of this release")
-    return serial, await reader.readexactly(size)
+class _Stream(asyncio.Protocol):
+    """Gives each message to `receive`, which may raise to end the connection."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, receive: Callable[[int, bytearray], None]) -> None:
+        self.ended = asyncio.Event()
+        self.cause: object = "its frame server is not running"
+        self._receive = receive
+        self._buffer = bytearray()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.ended.set()
+
+    def data_received(self, data: bytes) -> None:
+        buffer, at = self._buffer, 0
+        buffer += data
+        try:
+            while len(buffer) - at >= _HEAD.size:
+                size, serial = _HEAD.unpack_from(buffer, at)
+                if size > _MESSAGE_BYTES_MAX:
+                    raise ValueError("it is not a frame server of this release")
+                if (end := at + _HEAD.size + size) > len(buffer):
+                    break
+                self._receive(serial, buffer[at + _HEAD.size : end])
+                at = end
+            del buffer[:at]
+        except (ValueError, msgspec.DecodeError) as error:
+            self.cause = str(error)
+            self.transport.abort()
+
+    def write(self, data: bytes) -> None:
+        if self.transport.get_write_buffer_size() > _MESSAGE_BYTES_MAX:
+            self.transport.abort()
+        elif not self.transport.is_closing():
+            self.transport.write(data)
 
 
 async def serve_connection(
     accepted: socket.socket, tls: ssl.SSLContext | None, greeting: Sequence[str], handle: Handle
 ) -> None:
     """Serve until the client leaves or sends nonsense. `MARK` has been read."""
-    loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_BUFFER_BYTES)
-    with suppress(*_BROKEN):
+
+    def reply(serial: int, answer: object) -> None:
+        stream.write(_message(serial, answer))
+
+    stream = _Stream(lambda serial, body: handle(_REQUEST.decode(body), partial(reply, serial)))
+    with suppress(OSError):
         accepted.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        protocol = asyncio.StreamReaderProtocol(reader)
-        transport, _ = await loop.connect_accepted_socket(lambda: protocol, accepted, ssl=tls)
-
-        def reply(serial: int, answer: object) -> None:
-            if transport.get_write_buffer_size() > _MESSAGE_BYTES_MAX:
-                transport.abort()
-            elif not transport.is_closing():
-                transport.write(_message(serial, answer))
-
+        await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, accepted, ssl=tls)
         try:
             reply(0, greeting)
-            while True:
-                serial, body = await _receive(reader)
-                handle(_REQUEST.decode(body), partial(reply, serial))
+            await stream.ended.wait()
         finally:
-            transport.abort()
+            stream.transport.abort()
 
 
 class _Connection:
@@ -91,7 +118,9 @@ class _Connection:
         self.backlog_bytes = 0
         self._serials = count(1)
         self._unsent: list[bytes] = []
-        self._writer: asyncio.StreamWriter | None = None
+        self._belongs = member.belongs
+        self._stream = _Stream(self._on_message)
+        self._is_connected = self._is_greeted = False
         self.task = asyncio.create_task(self._run(member))
 
     def send(self, request: FrameRequest, answer: asyncio.Future[FrameAnswer]) -> None:
@@ -100,10 +129,8 @@ class _Connection:
         data = _message(serial := next(self._serials), request)
         self.waiting[serial] = answer, len(data) + _REQUEST_BYTES
         self.backlog_bytes += len(data) + _REQUEST_BYTES
-        if self._writer is None:
-            self._unsent.append(data)
-        elif not self._writer.is_closing():
-            self._writer.write(data)
+        self._unsent.append(data)
+        self._flush()
 
     def end(self, cause: str) -> None:
         self.task.cancel()
@@ -112,28 +139,39 @@ class _Connection:
             self.waiting.popitem()[1][0].set_result(FrameAnswer(cause))
 
     async def _run(self, member: "RemoteFrames") -> None:
-        host, port = split_address(member.address)
-        writer = None
+        (host, port), stream, transport = split_address(member.address), self._stream, None
         try:
-            reader, writer = await asyncio.open_connection(host, port, limit=_BUFFER_BYTES)
-            writer.write(MARK)
+            transport, _ = await self._loop.create_connection(lambda: stream, host, port)
+            transport.write(MARK)
             if member.tls:
-                await writer.start_tls(member.tls(), server_hostname=host)
-            greeting = msgspec.msgpack.decode((await _receive(reader))[1], type=list[str])
-            if not member.belongs(greeting):
-                raise ValueError("it belongs to another cluster")
-            writer.write(b"".join(self._unsent))
-            self._writer, self._unsent = writer, []
-            while True:
-                self._on_answer(*await _receive(reader))
-        except _BROKEN as error:
-            cause = "its frame server is not running" if isinstance(error, EOFError) else error
-            self.end(f"{member.name} at {member.address}: {cause}")
+                secured = self._loop.start_tls(
+                    transport, stream, member.tls(), server_hostname=host
+                )
+                stream.transport = cast(asyncio.Transport, await secured)
+            self._is_connected = True
+            self._flush()
+            await stream.ended.wait()
+        except OSError as error:
+            stream.cause = str(error) or stream.cause
         finally:
-            if writer:
-                writer.transport.abort()
+            if transport:
+                transport.abort()
+        self.end(f"{member.name} at {member.address}: {stream.cause}")
 
-    def _on_answer(self, serial: int, body: bytes) -> None:
+    def _flush(self) -> None:
+        """With TLS, the greeting may come just before the handshake is known to be over."""
+        if self._is_connected and self._is_greeted:
+            self._stream.write(b"".join(self._unsent))
+            self._unsent = []
+
+    def _on_message(self, serial: int, body: bytearray) -> None:
+        if self.trouble:
+            return
+        if not self._is_greeted:
+            if not self._belongs(msgspec.msgpack.decode(body, type=list[str])):
+                raise ValueError("it belongs to another cluster")
+            self._is_greeted = True
+            return self._flush()
         decoded = _ANSWER.decode(body)
         if serial not in self.waiting:
             raise ValueError("it answered what was not asked")

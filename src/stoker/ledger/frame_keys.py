@@ -71,11 +71,11 @@ def runs_by_log(spans: Iterable[Span]) -> dict[str, Runs]:
     return {log: runs.union(its) for log, its in named.items()}
 
 
-def needs_in(items: Items, revision: int) -> Needs:
+def needs_in(items: Items, history: bytes, revision: int) -> Needs:
     """`items` are all of `FRAME_KEYS`, as they were at one revision."""
     named = runs_by_log(span for each in sources_in(items).values() for span in each.spans)
     open_logs = (stored.decode(value, str) for key, value in items if key.startswith(OPEN_LOGS))
-    return Needs(revision, tips_in(items), named, frozenset(open_logs))
+    return Needs(history, revision, tips_in(items), named, frozenset(open_logs))
 
 
 async def forget_log(ledger: Ledger, log: str, seen: Needs) -> None:

@@ -16,6 +16,8 @@ Read = Callable[[pb.RangeRequest], Awaitable[pb.RangeResponse]]
 
 _MARKS = Range.prefix(b"ledger/term/")
 _TERMS_KEPT = 10_000
+FOUNDING_KEY = b"ledger/founding"
+"""What sets this ledger apart from any other, and from itself before a start alone."""
 DOUBT_KEY = b"ledger/doubt"
 """While a ledger has it, it may have gone back, and has not been compared with the other cells."""
 

@@ -39,7 +39,8 @@ class SimFrames:
     def _start(self, member: SimMember) -> None:
         peers = [each for each in self.routes(LEDGER, member.process) if each.name != member.name]
         use_disk = partial(self._use_disk, member)
-        server = FrameServer(member.disk.segments, peers, _OwnLedger(self, member), use_disk)
+        files, ledger = member.disk.segments, _OwnLedger(self, member)
+        server = FrameServer(files, peers, ledger, use_disk, use_disk)
         running_loop().create_task(server.run(), context=member.process.context.copy())
         self.servers[member] = server
 
@@ -63,7 +64,7 @@ class _OwnLedger:
     async def needs(self) -> Needs:
         if self._member.lags:
             raise FramesUnavailable(f"{self._member.name} has not kept up with the ledger")
-        return needs_in(self._store.scan(FRAME_KEYS), self._store.revision)
+        return needs_in(self._store.scan(FRAME_KEYS), b"", self._store.revision)
 
     async def forget(self, log: str, seen: Needs) -> None:
         await forget_log(self._connect(), log, seen)

@@ -109,6 +109,7 @@ class ProcessLayout:
             "policy_options": chosen.policy_options,
             "shards": chosen.shards or shards,
             "lease_grace_s": grace_s,
+            "frame_log": chosen.frame_log,
         } | ({"commit_every_ms": chosen.commit_every_ms} if chosen.commit_every_ms else {})
 
     def instances(self, job: RunRequest, urls: Sequence[str]) -> list[list[InstanceConfig]]:

@@ -288,6 +288,7 @@ class Cluster(_ScenarioTable, kw_only=True):
     standins: Count | None = None
     generators: Count | None = None
     commit_every_ms: Annotated[float, Meta(gt=0, le=100)] | None = None
+    frame_log: bool = False
     lease_grace_s: Annotated[float, Meta(ge=0, le=600)] | None = None
     """Left out, it is what `stoker init` writes."""
     policy_options: dict[str, float] = {}

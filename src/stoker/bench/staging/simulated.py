@@ -71,8 +71,9 @@ async def simulate(
         **layout.settings(job),
     )
     config.ledgers = [LedgerConfig(cell=cell, members=[]) for cell in range(layout.cells)]
+    weather = sim.Weather(member_disks=config.frame_log, frame_servers=config.frame_log)
     cluster = sim.SimCluster(
-        layout.with_cells(config), Workload(kit).app, open_engine, seed=scenario.seed
+        layout.with_cells(config), Workload(kit).app, open_engine, scenario.seed, weather=weather
     )
     kit.wall = cluster.wall
     async with cluster, AsyncExitStack() as stack:

@@ -15,10 +15,9 @@ from stoker.cluster.data.shape import until_answered
 from stoker.errors import Unavailable
 from stoker.host.moving.stale import drop_stale_shards, read_holdings
 from stoker.host.moving.transfer import Overtaken
-from stoker.ledger.history import DOUBT_KEY, new_doubt
+from stoker.ledger.history import DOUBT_KEY, FOUNDING_KEY, new_doubt
 from stoker.ledger.interface import Guard, Items, Ledger, Put, Range, Write
 from stoker.ledger.supervisor.admission import RESCUE
-from stoker.ledger.supervisor.raft_membership import FOUNDING_KEY
 from stoker.protocol import stored
 
 log = logging.getLogger(__name__)

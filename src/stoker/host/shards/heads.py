@@ -8,7 +8,7 @@ from itertools import groupby
 from stoker.host.storage.owner_versions import OWNER_VERSIONS, new_versions, version_key
 from stoker.host.storage.records import HEADS, Head, head_key
 from stoker.ledger.frame_keys import closings
-from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range
+from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range, Write
 from stoker.protocol import stored
 
 VERSIONS = Range.prefix(OWNER_VERSIONS)
@@ -102,9 +102,9 @@ class Heads:
         while old:
             new = {n: decode_head(value).taken_by(me) for n, value in old.items()}
             guards = [Guard(head_key(n), value) for n, value in old.items()]
-            puts = [Put(head_key(n), stored.encode(head)) for n, head in new.items()]
-            closed = closings(decode_head(value).owner for value in old.values())
-            if (await self._ledger.txn(guards, [*puts, *closed, *new_versions(new.items())])).ok:
+            puts: list[Write] = [Put(head_key(n), stored.encode(head)) for n, head in new.items()]
+            puts += closings(decode_head(value).owner for value in old.values())
+            if (await self._ledger.txn(guards, puts + new_versions(new.items()))).ok:
                 self._observe(new)
                 return new
             found = await self._read(owners)

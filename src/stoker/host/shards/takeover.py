@@ -125,10 +125,15 @@ class Takeovers:
     def _note_lacking(self, ready: list[Recovery], lacking: list[Recovery]) -> None:
         self._lacking.difference_update(each.shard for each in ready)
         self._lacking.update(each.shard for each in lacking)
-        self._rt.warnings.pop("frames", None)
+        said = self._rt.warnings.pop("frames", None)
         if self._lacking:
             cause = FramesMissing([shard.number for shard in self._lacking])
-            self._rt.warnings["frames"] = f"Sessions wait, because {cause}. Start every member."
+            self._rt.warnings["frames"] = (
+                f"Sessions wait, because {cause}. Start every member, or if some are lost for "
+                "good, see `stoker ledger give-up-frames --help`."
+            )
+            if not said:
+                logger.warning("%s", self._rt.warnings["frames"])
 
     async def _fill(self, taken: list[Recovery], found: dict[int, _Found]) -> None:
         """Fill the shards' backlogs. From then on, the sessions that are in none are served. They

@@ -9,10 +9,11 @@ from collections import Counter
 from dataclasses import dataclass
 from itertools import count
 
-from stoker.frames.codec import Frame, ShardPiece
+from stoker.frames.codec import Birth, Frame, ShardPiece
 from stoker.frames.messages import FramesUnavailable
 from stoker.ledger.frame_keys import open_put, tip_put
-from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Write, read_key
+from stoker.ledger.history import FOUNDING_KEY
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Range, Write, read_key
 
 RETRY_S = 0.02
 OPEN_GAP_S = 0.5
@@ -23,7 +24,7 @@ REST_S = 5.0
 @dataclass(slots=True)
 class OpenLog:
     name: str
-    birth: int
+    birth: Birth
     tip: int = 0
 
 
@@ -51,11 +52,13 @@ class FrameWriter:
 
     async def _open(self, name: str) -> None:
         """It is never sent twice, since a late copy could open a log that has been closed."""
+        puts = [open_put(name), tip_put(name, 0)]
         try:
-            opened = await self._ledger.txn([], [open_put(name), tip_put(name, 0)])
+            opened = await self._ledger.txn([], puts, [Range.key(FOUNDING_KEY)])
         except LedgerUnavailable:
             return
-        self.log = OpenLog(name, opened.revision)
+        history = dict(opened.reads[0]).get(FOUNDING_KEY, b"")
+        self.log = OpenLog(name, Birth(history, opened.revision))
         self._counters["logs_opened"] += 1
 
     async def commit(

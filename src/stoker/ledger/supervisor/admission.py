@@ -91,6 +91,8 @@ class SupervisorReport(Struct, frozen=True):
     """Its data has been found equal to a majority's since its etcd started, if not lately."""
     paused: bool = False
     """Its etcd has exited, and will carry on without asking once it can. So it counts as silent."""
+    has_frames: bool = False
+    """It has been sent frames, so every member's frame server must be asked how it stands."""
 
     @property
     def used(self) -> bool:

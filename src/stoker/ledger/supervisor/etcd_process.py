@@ -46,6 +46,8 @@ _ALERT_GAP_S = 30.0
 _LATELY_S = 30.0
 _COUNT_EVERY_S = 5.0
 _SLOWEST_LOAD_BYTES_PER_S = 20e6
+_BACKLOG_MAX = 100_000
+"""Of entries that it has taken and not applied. A restart would only read them all again."""
 
 
 class MemberSetting(NamedTuple):
@@ -98,7 +100,7 @@ class EtcdProcess:
         self.proven = False
         """It began on a log that was known to have forgotten nothing."""
         self.wrong = False
-        """Its data is known to be wrong."""
+        """Its data is known to be wrong, or is too far behind to be worth keeping."""
         self.hung = False
         self.under_way = False
         """Its etcd is neither being launched nor being seen off."""
@@ -153,7 +155,7 @@ class EtcdProcess:
             self._watch,
             partial(self._follow_log_once_voting, etcd),
             self._reclaim_wal,
-            maintenance.keep_compacting,
+            partial(maintenance.keep_compacting, self._folder.has_frames),
         ]
         tend_sockets = partial(_tend_sockets, etcd.pid)
         if version.series >= (3, 5):
@@ -242,6 +244,9 @@ class EtcdProcess:
                 if self._folder.override():
                     await membership.own.commit_nothing()
                     self._folder.drop_override()
+                if await self._must_drop_backlog(status):
+                    self.wrong = True
+                    return self._end("it is too far behind, and copies the ledger instead")
                 await maintenance.step(status)
                 await membership.record(index, clock_put(self._member.name, time.time()))
             except Unavailable as error:
@@ -250,6 +255,14 @@ class EtcdProcess:
             if await maintenance.needs_restart(position, self.checked and self._tail.is_followed):
                 return self._end("the ledger is full, and needs a restart with room to delete")
             await asyncio.sleep(MAINTENANCE_S)
+
+    async def _must_drop_backlog(self, status: pb.StatusResponse) -> bool:
+        """Only beside frames, since a copy of the log's keys would drag its source down too."""
+        is_far_behind = status.raft_index - status.raft_applied_index > _BACKLOG_MAX
+        try:
+            return is_far_behind and self._folder.has_frames() and await self._could_rejoin()
+        except LedgerUnavailable:
+            return False
 
     async def _label(self, version: Version, status: pb.StatusResponse) -> bool:
         """Stamp the disk and mark the term, which comes before voting or serving. Returns whether

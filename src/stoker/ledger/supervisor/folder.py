@@ -70,6 +70,10 @@ class MemberFolder:
             if error.errno != errno.ENOSPC:  # The supervisor waits for room.
                 raise ConfigError(f"cannot keep data in {self.path}: {error.strerror}") from None
 
+    def has_frames(self) -> bool:
+        """Whether hosts have written frames in the last minutes, or some are still needed."""
+        return any(self.frames.glob("*.frames"))
+
     def read_log(self) -> Log | None:
         """Read the log of a stopped member."""
         log, stamp = read_log(self.data), self.read_stamp()

@@ -14,6 +14,8 @@ from stoker.ledger.channel import Channel
 from stoker.ledger.checksums import unseal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.frame_keys import FRAME_KEYS, forget_log, needs_in
+from stoker.ledger.history import FOUNDING_KEY
+from stoker.ledger.interface import Range
 from stoker.ledger.member_frames import frame_servers
 from stoker.ledger.supervisor.servers import ServerSpec, connections, main
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -30,10 +32,14 @@ class _OwnLedger:
 
     async def needs(self) -> Needs:
         """One range is one snapshot, and a learner answers it too."""
-        request = pb.RangeRequest(key=FRAME_KEYS.start, range_end=FRAME_KEYS.end, serializable=True)
-        reply = await self._own.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
+        history = b"".join(each.value for each in (await self._read(Range.key(FOUNDING_KEY))).kvs)
+        reply = await self._read(FRAME_KEYS)
         items = [(each.key, unseal(each.key, each.value)) for each in reply.kvs]
-        return needs_in(items, reply.header.revision)
+        return needs_in(items, history, reply.header.revision)
+
+    async def _read(self, span: Range) -> pb.RangeResponse:
+        request = pb.RangeRequest(key=span.start, range_end=span.end, serializable=True)
+        return await self._own.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
 
     async def forget(self, log: str, seen: Needs) -> None:
         await forget_log(self._ledger, log, seen)

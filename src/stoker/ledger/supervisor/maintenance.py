@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 from stoker.config import LedgerConfig
@@ -129,8 +130,9 @@ class Maintenance:
         calls = (self._own.commit_nothing(_TIMEOUT_S) for _ in range(_PADDING_AT_ONCE))
         await asyncio.gather(*calls)
 
-    async def keep_compacting(self) -> None:
-        """Passes never overlap, since etcd would queue them without bound."""
+    async def keep_compacting(self, has_frames: Callable[[], bool] = lambda: False) -> None:
+        """Passes never overlap, since etcd would queue them without bound. Beside frames they are
+        short, so they wait for no member, and one that falls far behind copies the ledger."""
         clock = asyncio.get_running_loop().time
         compacted_at = clock()
         while True:
@@ -138,7 +140,7 @@ class Maintenance:
             due = compaction_due(clock() - compacted_at, self._used_bytes, self._compacted_bytes)
             has_room = self._used_bytes < self._quota_bytes / 2
             if self._leading and due and has_room and clock() - compacted_at < _GAP_MAX_S:
-                due = not await self._has_laggard()
+                due = has_frames() or not await self._has_laggard()
             if self._leading and (self._tight or due):
                 compacted_at = clock()
                 with contextlib.suppress(LedgerUnavailable):

@@ -22,6 +22,7 @@ from stoker.ledger.channel import Channel, EtcdError
 from stoker.ledger.checksums import decode
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.frame_keys import any_log_exists
+from stoker.ledger.history import FOUNDING_KEY
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, Write
 from stoker.ledger.snapshot import OWN_PREFIX
 from stoker.ledger.supervisor import reports
@@ -35,7 +36,6 @@ _TIMEOUT_S = 5.0
 _ABSENCE_S = 5.0
 """How long a learner's etcd may be stopped before another member takes its turn."""
 _NO_MAJORITY = "no majority of the ledger answers"
-FOUNDING_KEY = OWN_PREFIX + b"founding"
 _PROMOTED, _EVICTED = "promoted", "evicted"
 
 

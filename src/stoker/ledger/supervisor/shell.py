@@ -196,7 +196,9 @@ class Supervisor:
             report = SupervisorReport(
                 run.log, True, learner, "", starting, peers, False, unchecked, steady
             )
-            return replace(report, was_checked=run.was_checked)
+            return replace(
+                report, was_checked=run.was_checked, has_frames=self._folder.frames.exists()
+            )
         if self._vouching or self._fingerprint != self._folder.fingerprint():
             return None
         return self._as_stopped(peers)

@@ -1,0 +1,156 @@
+"""The frame servers and their client, on simulated disks."""
+
+import asyncio
+from random import Random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from stoker import sim
+from stoker.frames import codec, runs
+from stoker.frames.client import CONFIRM_S
+from stoker.frames.codec import Birth, Frame, ShardPiece
+from stoker.frames.journal import Journal, on_the_loop
+from stoker.frames.messages import FramesUnavailable
+from stoker.frames.runs import ENDLESS
+from stoker.frames.segments import DiskSegments
+from stoker.host.storage.sources import ShardSources
+from stoker.ledger.frame_keys import FRAME_KEYS, Span, needs_in, open_put, tip_put
+from stoker.sim.ledger import LedgerClient, SimLedger
+from stoker.sim.loop import Process, running_loop
+from stoker.sim.network import SimNetwork
+
+LOG = "host.1"
+numbers = st.sets(st.integers(1, 30))
+
+
+@given(numbers, numbers)
+def test_runs_agree_with_sets(ones, others):
+    left, right = runs.of_numbers(ones), runs.of_numbers(others)
+    assert runs.union([*left, *right]) == runs.of_numbers(ones | others)
+    assert runs.intersection(left, right) == runs.of_numbers(ones & others)
+    assert runs.without(left, right) == runs.of_numbers(ones - others)
+    assert list(runs.newest_first(left)) == sorted(ones, reverse=True)
+
+
+def frame(number, birth=None):
+    return Frame(LOG, birth or Birth(b"", 2), number, [ShardPiece(number % 2, number, b"v" * 50)])
+
+
+async def test_a_damaged_frame_or_a_torn_tail_costs_only_itself(tmp_path):
+    data = [codec.encode(frame(n)) for n in range(1, 6)]
+    data[1] = data[1][:-1] + b"w"
+    DiskSegments(tmp_path).append(1, b"".join(data)[:-3])
+    journal = Journal(DiskSegments(tmp_path), on_the_loop, on_the_loop)
+    await journal.load()
+    assert journal.runs_of(LOG) == [(1, 1), (3, 4)]
+
+    (path,) = tmp_path.iterdir()
+    path.write_bytes(b"\1" * 20 + path.read_bytes()[20:])
+    assert list(await journal.read(LOG, dict(journal.places(LOG, [(1, 5)])))) == [4, 3]
+    assert journal.runs_of(LOG) == [(3, 4)]
+
+
+def test_a_log_with_no_tip_is_kept_only_while_it_may_yet_get_one():
+    def needed(history, revision):
+        return needs_in([], history, revision).of(LOG, Birth(b"ours", 5))
+
+    assert needed(b"ours", 4) == needed(b"", 9) == [(1, ENDLESS)]
+    assert needed(b"ours", 5) == needed(b"started alone", 4) == []
+
+
+class Cell:
+    def __init__(self):
+        self.network = SimNetwork(sim.Weather(member_disks=True, frame_servers=True), Random(0))
+        self.ledger, self.process = SimLedger(self.network, Random(0)), Process("host")
+        self.members = self.ledger.disks.members
+        self.frames = LedgerClient(self.ledger, "host", self.process).frames
+        self.ledger.store.apply([], [open_put(LOG), tip_put(LOG, 0)])
+
+    async def write(self, first, last):
+        await asyncio.sleep(0.1)
+        for number in range(first, last + 1):
+            await self.frames.append(frame(number))
+            self.name(Span(LOG, 1, number))
+            self.ledger.store.apply([], [tip_put(LOG, number)])
+
+    def name(self, *spans):
+        self.ledger.store.apply([], [ShardSources(spans).write(0)])
+
+    def held(self):
+        return [self.ledger.frames.servers[each].journal.runs_of(LOG) for each in self.members]
+
+
+def simulated(test):
+    async def main():
+        await test(Cell())
+
+    return lambda: sim.run(main())
+
+
+@simulated
+async def test_a_read_joins_what_the_members_have_and_says_what_none_gave(cell):
+    await cell.write(1, 2)
+    await asyncio.sleep(0.1)
+    with cell.members[0].stopped():
+        await cell.write(3, 4)
+        with cell.members[1].stopped(), cell.members[2].stopped():
+            assert await cell.frames.read(LOG, [(1, 4)], [0]) == ([], [(1, 4)])
+    with cell.members[1].stopped(), cell.members[2].stopped():
+        await asyncio.sleep(1)
+        assert await cell.frames.read(LOG, [(1, 4)], [0]) == ([(2, frame(2).pieces[0])], [(3, 4)])
+    await asyncio.sleep(1)
+    assert cell.held() == [[(1, 4)]] * 3
+
+
+@simulated
+async def test_frames_stay_while_a_span_or_a_pin_needs_them_and_then_leave(cell):
+    await cell.write(1, 2)
+    await asyncio.sleep(11)
+    await cell.write(3, 4)
+    cell.name(Span(LOG, 1, 1))
+    await asyncio.sleep(20)
+    assert cell.held() == [[(1, 2)]] * 3  # An old span keeps its own file, and no later one.
+    await cell.frames.pin()
+    cell.name()
+    await asyncio.sleep(50)
+    assert cell.held() == [[(1, 2)]] * 3
+    await asyncio.sleep(20)
+    assert not any(each.disk.segments.numbers() for each in cell.members)
+    await asyncio.sleep(600)
+    assert not cell.ledger.store.scan(FRAME_KEYS)
+
+
+@simulated
+async def test_a_frame_of_another_history_is_not_confirmed(cell):
+    await cell.write(1, 1)
+    with pytest.raises(FramesUnavailable, match="history"):
+        await cell.frames.append(frame(2, Birth(b"started alone", 2)))
+
+
+@simulated
+async def test_a_host_that_was_paused_counts_no_old_confirmation(cell):
+    await cell.write(1, 1)
+    append = running_loop().create_task(cell.frames.append(frame(2)), context=cell.process.context)
+    await asyncio.sleep(0)
+    running_loop().pause(cell.process)
+    await asyncio.sleep(CONFIRM_S + 0.1)
+    running_loop().resume(cell.process)
+    with pytest.raises(FramesUnavailable, match="too late"):
+        await append
+
+
+@simulated
+async def test_a_member_awaits_both_others_and_any_frame_that_is_still_on_its_way(cell):
+    await cell.write(1, 3)
+    first, second, _ = cell.members
+    with first.stopped():
+        first.disk = type(first.disk)()
+    await asyncio.sleep(CONFIRM_S)
+    assert cell.held()[0] == [(1, 3)] and len((await cell.frames.state_of(first.name)).awaited) == 2
+    with second.stopped():
+        await asyncio.sleep(5)
+        assert (await cell.frames.state_of(first.name)).awaited == [second.name]
+    await asyncio.sleep(5)
+    assert not (await cell.frames.state_of(first.name)).awaited
