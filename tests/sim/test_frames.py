@@ -5,12 +5,14 @@
 
 import asyncio
 from contextlib import ExitStack
+from unittest import mock
 
 import pytest
 
 from stoker.frames.client import Frames, PiecesRead
 from stoker.frames.needs import Needs
 from stoker.frames.repair import Repair
+from stoker.host.shards.owned import OwnedShards
 from stoker.host.storage.frame_writer import FrameWriter
 from stoker.host.storage.sources import ShardSources
 from stoker.sim.disk import SimSegments
@@ -26,7 +28,9 @@ async def ordeal(trial):
     second.slow_s = third.slow_s = 0.3
     await asyncio.sleep(6)
     second.slow_s = third.slow_s = 0
-    await trial.harm("pause", "host", hosts[:1], 2)
+    with mock.patch.object(OwnedShards, "lose"):  # So it learns of its loss only by its guards.
+        await trial.harm("pause", "host", hosts[:1], 2)
+        await asyncio.sleep(2)
     await trial.harm("kill", "host", hosts[1:], 1.5)
     await asyncio.sleep(3)
     with ExitStack() as hosts_down:
