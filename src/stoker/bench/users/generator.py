@@ -6,6 +6,7 @@ a `ProgressReport` a line, from the moment that it is ready, and stops when its 
 
 import asyncio
 import contextlib
+import gc
 import sys
 import time
 from abc import ABC, abstractmethod
@@ -37,6 +38,8 @@ from stoker.system.parent_death import dying_with_parent
 _TICK_S = 0.1
 _HEAD_START_S = 0.2
 _LINE_BYTES_MAX = 1 << 26
+_VIEWERS_GC = 2000, 20, 500
+"""A stream leaves cycles behind at each read. Collected seldom, they would make its text late."""
 
 
 class LoadSpec(Struct):
@@ -230,6 +233,9 @@ async def _serve() -> None:
     async with _service(load_spec, kit) as service:
         users = Users(WorkPlan(load_spec.job.scenario), kit, service, load_spec.crowd)
         await users.prepare()
+        if load_spec.job.scenario.load.watched:
+            gc.freeze()
+            gc.set_threshold(*_VIEWERS_GC)
         _post(ProgressReport(users.progress()))
         epoch_at = float(await lines.readline())
         async with asyncio.TaskGroup() as group:
