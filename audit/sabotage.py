@@ -78,6 +78,8 @@ EDITS = {
     "blob-next-member": [("blobs/quorum.py", "self._members[::-1]", "self._members[:1]")],
     "blob-checksum": [("blobs/names.py", "return name.endswith(", "return True or name.endswith(")],
     "blob-catch-up": [("blobs/server.py", "wanted := await self._compare(peer)", "wanted")],
+    "blob-link-check": [("blobs/store.py", "if mark in self._checked or", "if True or")],
+    "blob-link-majority": [("blobs/quorum.py", "Link(some))).names:", "Link(some))).error:")],
     "blob-scrub": [("blobs/server.py", "self._keep_scrubbing, ", "")],
     "blob-own-log": [("blobs/quorum.py", "await self._settle(member.name, patient)", "pass")],
     "blob-deletes": [("blobs/server.py", "store.erase, now - KEEP_S", "store.erase, -1")],

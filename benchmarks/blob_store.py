@@ -1,6 +1,6 @@
 """The blob store on three local members, beside what the disk and the loopback alone can do.
 
-python benchmarks/blob_store.py [--tls] [sizes] [written] [faults] [crowd] [files] [copy]
+python benchmarks/blob_store.py [--tls] [sizes] [written] [faults] [crowd] [files] [copy] [links]
 """
 
 import asyncio
@@ -24,7 +24,7 @@ import uvloop
 
 from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.messages import Delete, DescribeBlobs, PutBlob
-from stoker.blobs.names import name_blob
+from stoker.blobs.names import body_of, name_blob, name_link
 from stoker.blobs.wire import RemoteMember
 from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.layout import plan
@@ -232,6 +232,29 @@ async def files(cluster, store):
         cluster.signal(name, signal.SIGCONT)
 
 
+async def links(cluster, store):
+    """Forks of a layer of 20 MB in five blobs, and a member that loses them all."""
+    parts = [NOISE[n : n + 4_000_000] for n in range(5)]
+    origin = {name_blob(0, f"d0.1.1.{n}", part): part for n, part in enumerate(parts)}
+    await store.put(origin)
+    await store.await_copies()
+    times = []
+    for fork in range(1000):
+        names = [name_link(fork % 64, str(fork), 1, 0, body_of(name)) for name in origin]
+        await timed(times, store.link(names))
+    await store.delete([*origin])
+    cluster.kill(VICTIM)
+    shutil.rmtree(folder := cluster.data / VICTIM / "blobs")
+    began = time.time()
+    cluster.start(VICTIM)
+    while not ((state := (await store.members())[VICTIM]) and state.caught_up):  # noqa: ASYNC110
+        await asyncio.sleep(0.1)
+    sizes = {each.st_ino: each.st_size for each in map(os.stat, folder.glob("*/*"))}
+    print(f"a fork: {spread(times)}; back in {time.time() - began:.1f} s")
+    print(f"{state.blobs} names in {len(sizes)} files of {sum(sizes.values()) / 1e6:.0f} MB")
+    assert await store.get(names) == parts
+
+
 def compute(seconds):
     until = time.thread_time() + seconds
     while time.thread_time() < until:
@@ -318,7 +341,7 @@ async def crowd(cluster, store, sessions=1700, limit_s=40):
 
 
 async def main(words):
-    for part in (sizes, written, faults, crowd, files, copy):
+    for part in (sizes, written, faults, crowd, files, copy, links):
         if part.__name__ in words or words <= {"--tls"}:
             with tempfile.TemporaryDirectory() as folder:
                 config = plan(ClusterConfig(app="unused", data=folder))

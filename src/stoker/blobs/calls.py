@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from itertools import chain, islice
 
 from stoker.blobs.interface import BlobsFull, BlobsUnavailable, Names
-from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Request, unwrapped
+from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Link, Request, unwrapped
 from stoker.blobs.names import is_whole, parse_name
 
 BATCH_BYTES = 4 << 20
@@ -101,7 +101,10 @@ async def in_time(
 ) -> BlobAnswer:
     """Send a request now. Raises `BlobsUnavailable` if the answer is overdue. The time starts
     again whenever `send` says that bytes have moved, so a slow link is no failure."""
-    work_s = bytes_moved(request) / _SLOWEST_BYTES_PER_S + len(request.blobs) * _SLOWEST_SYNC_S
+    inner = unwrapped(request)
+    names = inner.names if isinstance(inner, Link) else inner.blobs  # A link's body is read.
+    size = bytes_moved(request) or sum(parse_name(name).size for name in names)
+    work_s = size / _SLOWEST_BYTES_PER_S + len(names) * _SLOWEST_SYNC_S
     try:
         async with member_timeout(_DEADLINE_S + work_s) as restart:
             return await send(request, restart)

@@ -25,6 +25,12 @@ class Files(Protocol):
 
     def rename(self, path: str, to: str) -> None: ...
 
+    def link(self, path: str, to: str) -> None:
+        """Give a file a second name, which must then be synced or removed."""
+
+    def identity(self, path: str) -> int:
+        """The same for two paths only if they are one file."""
+
     def read(self, path: str) -> bytes: ...
 
     def uncache(self, path: str) -> None:
@@ -73,6 +79,12 @@ class DiskFiles:
 
     def rename(self, path: str, to: str) -> None:
         os.replace(f"{self._root}/{path}", f"{self._root}/{to}")
+
+    def link(self, path: str, to: str) -> None:
+        os.link(f"{self._root}/{path}", f"{self._root}/{to}")
+
+    def identity(self, path: str) -> int:
+        return os.stat(f"{self._root}/{path}").st_ino
 
     def read(self, path: str) -> bytes:
         with open(f"{self._root}/{path}", "rb", buffering=0) as file:

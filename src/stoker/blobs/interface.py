@@ -76,8 +76,13 @@ class Blobs(Protocol):
 
         `use_reserve` lets a write that is needed to free room take some of what disks keep free."""
 
+    async def link(self, names: Sequence[str]) -> None:
+        """As `put`, for names from `names.name_link`, whose bytes the store has under other names.
+        It takes no more room. Raises `BlobMissing` if a body has lost its last name."""
+
     async def get(self, names: Sequence[str]) -> list[bytes]:
-        """The bytes of each, checked against its name."""
+        """The bytes of each, checked against its name. A layer's blob is found under any name that
+        has its body."""
 
     async def list(self, prefixes: Sequence[str]) -> Names:
         """Sorted: the blobs that start with a prefix (`SHARD/` or longer). It is for finding

@@ -33,6 +33,11 @@ class FolderBlobs:
     async def put(self, blobs: Mapping[str, bytes], use_reserve: bool = False) -> None:
         await self._run(lambda: self._store.write(blobs, use_reserve))
 
+    async def link(self, names: Sequence[str]) -> None:
+        self._store.forget_checks()
+        for name in await self._run(lambda: self._store.link(names)):
+            await self.put({name: (await self.get([name]))[0]})
+
     async def get(self, names: Sequence[str]) -> list[bytes]:
         found = await self._run(lambda: self._store.read(names))
         try:

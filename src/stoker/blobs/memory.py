@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
+from stoker.blobs.bodies import Bodies
 from stoker.blobs.interface import BlobMissing, BlobsFull, BlobSpace, Check, MemberState, Names
 from stoker.blobs.names import is_whole, shard_of_prefix
 
@@ -14,6 +15,7 @@ class MemoryBlobs:
         self.items: dict[str, bytes] = {}
         self.used_bytes = 0
         self.quota_bytes = quota_bytes
+        self._bodies = Bodies()
         self._pinned = False
         self._writes: Counter[str] = Counter()
         self._deleted: dict[str, bytes] = {}
@@ -24,14 +26,22 @@ class MemoryBlobs:
                 raise ValueError(f"{name} is not the name of these bytes")
             self._writes[name] += 1
             if name not in self.items:
-                if self.used_bytes + len(data) > self.quota_bytes:
+                size = 0 if self._bodies.twin(name) else len(data)
+                if self.used_bytes + size > self.quota_bytes:
                     raise BlobsFull("the blob store is full")
                 self.items[name] = data
-                self.used_bytes += len(data)
+                self._bodies.add(name)
+                self.used_bytes += size
+
+    async def link(self, names: Sequence[str]) -> None:
+        await self.put(dict(zip(names, await self.get(names), strict=True)))
 
     async def get(self, names: Sequence[str]) -> list[bytes]:
         try:
-            return [self.items[n] if n in self.items else self._deleted[n] for n in names]
+            held = (
+                name if name in self.items else self._bodies.twin(name) or name for name in names
+            )
+            return [self.items[n] if n in self.items else self._deleted[n] for n in held]
         except KeyError as error:
             raise BlobMissing(f"there is no blob {error}") from None
 
@@ -48,7 +58,8 @@ class MemoryBlobs:
             names = [name for name in names if self._writes[name] == before[name]]
         for name in names:
             if (data := self.items.pop(name, None)) is not None:
-                self.used_bytes -= len(data)
+                self._bodies.discard(name)
+                self.used_bytes -= 0 if self._bodies.twin(name) else len(data)
                 if self._pinned:
                     self._deleted[name] = data
 

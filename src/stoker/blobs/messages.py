@@ -23,6 +23,12 @@ class Get(BlobMessage):
     """It is for a copy or a check, and gives way to live work."""
 
 
+class Link(BlobMessage):
+    """The answer names those whose bodies the member lacks."""
+
+    names: list[str]
+
+
 class List(BlobMessage):
     prefixes: list[str]
 
@@ -55,10 +61,10 @@ class Relay(BlobMessage):
     """Pass a request on to a member that the sender cannot reach. Its blobs are in this one."""
 
     to: str
-    request: PutBlob | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs
+    request: PutBlob | Link | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs
 
 
-Request = PutBlob | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs | Relay
+Request = PutBlob | Link | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs | Relay
 
 
 def unwrapped(request: Request) -> Request:

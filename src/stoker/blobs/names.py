@@ -6,7 +6,7 @@ from typing import NamedTuple
 import xxhash
 
 BLOB_BYTES_MAX = 128 << 20
-LAYER_KIND = "d"
+LAYER_KIND, LINK_KIND = "d", "k"
 
 _NAME = re.compile(r"(0|[1-9][0-9]{0,5})/([\w.-]{1,160})-(0|[1-9][0-9]{0,9})-([0-9a-f]{32})", re.A)
 _PREFIX = re.compile(r"(0|[1-9][0-9]{0,5})/[\w.-]*", re.A)
@@ -43,6 +43,24 @@ def shard_of_prefix(prefix: str) -> int:
 
 def is_whole(name: str, data: bytes) -> bool:
     return name.endswith(f"-{len(data)}-{xxhash.xxh3_128_hexdigest(data)}")
+
+
+def body_of(name: str) -> str:
+    """The name that a layer's blob was first written under, less its shard. All the names with one
+    body share a file on each member. It is empty for a blob that cannot be linked."""
+    rest = name.partition("/")[2]
+    if rest.startswith(LINK_KIND):
+        rest = rest.split(".", 3)[-1]
+    return rest if rest.startswith(LAYER_KIND) else ""
+
+
+def name_link(shard: int, uid: str, epoch: int, serial: int, body: str) -> str:
+    """A session's own name for a body: `SHARD/kSESSION.EPOCH.SERIAL.BODY`. It uses none twice."""
+    name = f"{shard}/{LINK_KIND}{session_mark(uid)}.{epoch}.{serial:x}.{body}"
+    if body_of(name) != body:
+        raise ValueError(f"{body!r} is not a layer's blob")
+    parse_name(name)
+    return name
 
 
 class LayerName(NamedTuple):

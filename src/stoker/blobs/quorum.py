@@ -31,6 +31,7 @@ from stoker.blobs.messages import (
     Delete,
     DescribeBlobs,
     Get,
+    Link,
     List,
     Pin,
     PutBlob,
@@ -45,6 +46,8 @@ _CALL_BYTES = 64 << 10
 """What a call counts for beside its blobs."""
 _READS_AT_ONCE = {False: 64, True: 8}
 """By `is_large`: enough to keep one member's connections busy."""
+_LINK_BATCHES = 16
+"""A request to link moves no bytes, so it may cover this many batches."""
 _HEDGE_S = 0.05
 _HEDGE_BYTES_PER_S = 50e6
 _GRACE_S = 0.25
@@ -78,6 +81,23 @@ class QuorumBlobs:
             await self._from_majority(partial(ask, request=request), bytes_moved(request))
 
         await in_batches(batches([*blobs]), write)
+
+    async def link(self, names: Sequence[str]) -> None:
+        """If too few members have a body, they are sent it, which makes a copy on those only."""
+
+        async def link_at(some: Names, member: Route) -> BlobAnswer:
+            if (answer := await ask(member, Link(some))).names:
+                raise BlobsUnavailable(f"{member.name} lacks the body of {answer.names[0]}")
+            return answer
+
+        async def link(some: Names) -> None:
+            try:
+                await self._from_majority(partial(link_at, some))
+            except BlobsUnavailable:
+                for batch in batches(some):
+                    await self.put(dict(zip(batch, await self.get(batch), strict=True)))
+
+        await in_batches(batches(names, _LINK_BATCHES), link)
 
     async def get(self, names: Sequence[str]) -> list[bytes]:
         found: dict[str, bytes] = {}

@@ -22,6 +22,7 @@ from stoker.blobs.messages import (
     Delete,
     DescribeBlobs,
     Get,
+    Link,
     List,
     Pin,
     PutBlob,
@@ -84,7 +85,7 @@ class BlobServer:
         """By member: the store's `damage_found` as the last whole copy from it began."""
         self._listing_s = 0.0
         self._groups = GroupCommit(self._write)
-        self._copier = Copier(store.lacking, self._write_copies)
+        self._copier = Copier(store.lacking, self._link_copies, self._write_copies)
         self._deleting = asyncio.Lock()
         """Deletions only change memory, so a second thread would only take time from writes."""
         self._slow_until = 0.0
@@ -118,6 +119,8 @@ class BlobServer:
                 found = await self._read(request.names, request.background)
                 errors = {n: why for n in request.names if (why := store.read_errors.get(n))}
                 return BlobAnswer(blobs=found, read_errors=errors)
+            case Link():
+                return BlobAnswer(names=await offload(partial(store.link, request.names)))
             case List():
                 return BlobAnswer(
                     names=await offload(partial(store.starting_with, request.prefixes))
@@ -176,6 +179,10 @@ class BlobServer:
     async def _write(self, blobs: Mapping[str, bytes], use_reserve: bool) -> None:
         await self._offload(partial(self._store.write, blobs, use_reserve))
 
+    async def _link_copies(self, names: list[str]) -> None:
+        absent = await self._offload(partial(self._store.link, names, is_copy=True))
+        self._lacking.difference_update({*names} - {*absent})
+
     async def _write_copies(self, blobs: dict[str, bytes]) -> None:
         await self._offload(partial(self._store.write, blobs, is_copy=True))
         self._copied += len(blobs)
@@ -233,6 +240,7 @@ class BlobServer:
 
     def _take_stock(self, wanted: list[str]) -> list[str]:
         """Look for files that have gone or can be read again, and return what it still lacks."""
+        self._store.forget_checks()
         with suppress(OSError):  # It is short of memory or descriptors, and the next round tries.
             self._store.check_folders()
             self._store.retry_reads()
@@ -261,7 +269,7 @@ class BlobServer:
 
     async def _scrub(self) -> None:
         asked = self._scrubs_asked
-        for batch in batches(await self._offload(self._store.names)):
+        for batch in batches(await self._offload(self._store.names_to_scrub)):
             while (answer := await self.answer(Get(batch, background=True))).error:  # noqa: ASYNC110
                 await asyncio.sleep(_RETRY_S)  # It is short of memory or descriptors.
             if self._scrubs_asked > asked:  # The next one starts from the first file.

@@ -1,4 +1,8 @@
-"""One member's copies: a file for each blob, in a folder for each shard."""
+"""One member's copies: a file for each blob, in a folder for each shard.
+
+Names with the same body are hard links to one file. The file system counts them, so each session
+deletes only its own names, and a body is lost only with the last of them.
+"""
 
 import errno
 import logging
@@ -7,10 +11,11 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import count, takewhile
 
+from stoker.blobs.bodies import Bodies
 from stoker.blobs.files import Files
 from stoker.blobs.index import Index
 from stoker.blobs.interface import BlobSpace
-from stoker.blobs.names import is_whole, parse_name, shard_of_prefix
+from stoker.blobs.names import body_of, is_whole, parse_name, shard_of_prefix
 from stoker.system.shortages import is_shortage
 
 log = logging.getLogger(__name__)
@@ -20,6 +25,8 @@ FREE_BYTES_MIN = 256 << 20
 _ALWAYS_FREE_SHARE = 3 / 4
 """Of the reserve. Even this much of `FREE_BYTES_MIN` lets etcd start."""
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+_CANNOT_LINK = (errno.ENOENT, errno.EMLINK, errno.EXDEV, errno.EPERM, errno.EOPNOTSUPP)
+"""Its last name has just been erased, it has all the links that it may, or the disk has none."""
 _DRAFT = ".partial"
 _FILE_LOCKS = 256
 _GENERATION_WRITES = 4096
@@ -41,6 +48,10 @@ class Store:
         """For what is in memory. It is never held across a system call."""
         self._file_locks = [threading.Lock() for _ in range(_FILE_LOCKS)]
         self._held = Index()
+        self._bodies = Bodies()
+        """Of the held names."""
+        self._checked: set[tuple[str, int]] = set()
+        """The bodies that were lately found whole, each with its file's identity."""
         self._damaged = Index()
         """Their files stay until they are replaced or deleted, in case they are the last ones."""
         self.read_errors: dict[str, str] = {}
@@ -51,6 +62,8 @@ class Store:
         """The same without a file. They are not copied back from a member that still has them."""
         self._cleared: set[str] = set()
         """Those of `_deleted` whose shard has left. It may return, so they are copied back."""
+        self._unlinked: set[str] = set()
+        """Those of `_deleted` whose erasure frees no room, since their body has other names."""
         self._deleted_bytes = self._arriving_bytes = 0
         self._folders: set[str] = set()
         self._drafts = count()
@@ -59,8 +72,20 @@ class Store:
         """By folder."""
         for path in files.scan():
             with suppress(ValueError, OSError):
-                files.remove(path) if path.endswith(_DRAFT) else self._held.add(path)
+                files.remove(path) if path.endswith(_DRAFT) else self._hold(path)
         self._check_sizes()
+
+    def _hold(self, name: str, generation: int = 0) -> None:
+        self._held.add(name, generation)
+        self._bodies.add(name)
+
+    def _release(self, name: str) -> None:
+        self._held.discard(name)
+        self._bodies.discard(name)
+
+    def forget_checks(self) -> None:
+        """Have each body read again before it is next linked."""
+        self._checked.clear()
 
     def check_folders(self) -> None:
         """Notice a folder that was emptied or swapped, by looking at one file in each."""
@@ -81,12 +106,27 @@ class Store:
             return not isinstance(error, _ABSENT)  # A read will tell.
 
     def _note_damage(self, name: str) -> None:
+        """Its links are damaged with it. They are then mended together, and stay one file."""
+        with self._lock:
+            twins = self._bodies.twins(name)
+        if twins and (identity := self._identity(name)):
+            twins = [each for each in twins if self._identity(each) == identity]
+        else:
+            twins = []
         with self._lock:
             if name in self._held:
                 log.warning("this copy of the blob %s is damaged or gone", name)
-                self._held.discard(name)
-                self._damaged.add(name)
                 self.damage_found += 1
+                self._checked.clear()
+                for each in filter(self._held.__contains__, [name, *twins]):
+                    self._release(each)
+                    self._damaged.add(each)
+
+    def _identity(self, name: str) -> int:
+        """0 if the file cannot be seen."""
+        with suppress(OSError):
+            return self._files.identity(name)
+        return 0
 
     def _file_lock(self, name: str) -> threading.Lock:
         """Orders a file's arrival against its erasure. Take it before `_lock`."""
@@ -99,6 +139,40 @@ class Store:
         for name, data in blobs.items():
             if parse_name(name).size != len(data) or not is_whole(name, data):
                 raise ValueError(f"{name} is not the name of these bytes")
+        left = list(blobs)
+        while left := self.link(left, is_copy):
+            firsts = {name: blobs[name] for name in {body_of(n) or n: n for n in left}.values()}
+            self._write_files(firsts, use_reserve, is_copy)
+            left = [name for name in left if name not in firsts]
+
+    def link(self, names: Iterable[str], is_copy: bool = False) -> list[str]:
+        """Hold each name whose body is here under another, as durably as a write. Returns the rest.
+        Raises `OSError` or `ValueError`."""
+        sources = {name: self._sound_twin(name) for name in names}
+        links = {name: source for name, source in sources.items() if source and parse_name(name)}
+        try:
+            self._write_durably(links, is_copy)
+        except OSError as error:
+            if error.errno not in _CANNOT_LINK:
+                raise
+            links = {}
+        return [name for name in sources if name not in links]
+
+    def _sound_twin(self, name: str) -> str:
+        """A link to a rotten file would be confirmed as a copy, so the file is read first."""
+        tried = ""
+        while (twin := self._twin(name)) and twin != tried:
+            mark, tried = (body_of(name), self._identity(twin)), twin
+            if mark in self._checked or self._read_file(twin) is not None:
+                self._checked.add(mark)
+                return twin
+        return ""
+
+    def _twin(self, name: str) -> str:
+        with self._lock:
+            return self._bodies.twin(name)
+
+    def _write_files(self, blobs: Mapping[str, bytes], use_reserve: bool, is_copy: bool) -> None:
         size = sum(map(len, blobs.values()))
         with self._lock:
             self._arriving_bytes += size
@@ -118,8 +192,9 @@ class Store:
                 raise OSError(errno.ENOSPC, "the rest of the disk is kept for the ledger")
             self.erase(oldest)
 
-    def _write_durably(self, blobs: Mapping[str, bytes], is_copy: bool) -> None:
-        """Each phase covers all the files, so that they share the file system's commits."""
+    def _write_durably(self, blobs: Mapping[str, bytes | str], is_copy: bool) -> None:
+        """Each name has its bytes, or another name to link to. Each phase covers all the files, so
+        that they share the file system's commits."""
         files, folders = self._files, sorted({name.partition("/")[0] for name in blobs})
         drafts = {name: f"{name}.{next(self._drafts)}{_DRAFT}" for name in blobs}
         try:
@@ -129,13 +204,17 @@ class Store:
                 files.sync("")
                 self._folders.update(new)
             for name, draft in drafts.items():
-                files.write(draft, blobs[name])
+                data = blobs[name]
+                files.link(data, draft) if isinstance(data, str) else files.write(draft, data)
             for draft in drafts.values():
                 files.sync(draft)
             for name, draft in drafts.items():
                 with self._file_lock(name):
                     files.rename(draft, name)
                     self._note_arrival(name, is_copy)
+                if isinstance(blobs[name], str):
+                    with suppress(FileNotFoundError):  # It stays if the two were one file already.
+                        files.remove(draft)
             for folder in folders:
                 files.sync(folder)
         except OSError:
@@ -149,16 +228,17 @@ class Store:
         with self._lock:
             self._last_writes[name.partition("/")[0]] = self.writes = self.writes + 1
             self._forget(name)
-            self._held.add(name, 0 if is_copy else 1 + self.writes // _GENERATION_WRITES)
+            self._hold(name, 0 if is_copy else 1 + self.writes // _GENERATION_WRITES)
 
     def _forget(self, name: str) -> None:
-        self._held.discard(name)
+        self._release(name)
         self._damaged.discard(name)
         self.read_errors.pop(name, None)
         self._cleared.discard(name)
         self._erased.pop(name, None)
-        if self._deleted.pop(name, None) is not None:
+        if self._deleted.pop(name, None) is not None and name not in self._unlinked:
             self._deleted_bytes -= parse_name(name).size
+        self._unlinked.discard(name)
 
     def read(self, names: Iterable[str], background: bool = False) -> dict[str, bytes]:
         """Read the blobs of which this member has a whole copy. A `background` read leaves nothing
@@ -170,6 +250,12 @@ class Store:
         return found
 
     def _read(self, name: str) -> bytes | None:
+        """Any name with its body will do. So a manifest can keep the names that it was made with,
+        whichever session holds its layers now."""
+        data = self._read_file(name)
+        return self._read_file(twin) if data is None and (twin := self._sound_twin(name)) else data
+
+    def _read_file(self, name: str) -> bytes | None:
         parse_name(name)
         expected, cause = name in self._held, ""
         try:
@@ -178,7 +264,7 @@ class Store:
                     with self._file_lock(name), self._lock:
                         if self.lacking([name]):  # Someone has put the file back.
                             self._forget(name)
-                            self._held.add(name)
+                            self._hold(name)
                 return data
         except OSError as error:
             if is_shortage(error):
@@ -216,7 +302,10 @@ class Store:
                 if name in self._held or name in self._damaged:
                     self._forget(name)
                     self._deleted[name] = now
-                    self._deleted_bytes += parse_name(name).size
+                    if self._bodies.twin(name):
+                        self._unlinked.add(name)
+                    else:
+                        self._deleted_bytes += parse_name(name).size
                     if writes is not None:
                         self._cleared.add(name)
 
@@ -245,13 +334,17 @@ class Store:
 
     @property
     def _stored_bytes(self) -> int:
-        return self._held.size_bytes + self._deleted_bytes
+        return self._held_bytes + self._deleted_bytes
+
+    @property
+    def _held_bytes(self) -> int:
+        return self._held.size_bytes - self._bodies.shared_bytes
 
     def space(self, free_share: float = 1) -> BlobSpace:
         """Blobs leave this share of the reserve free. On a small disk the reserve is half."""
         room = self._files.free_bytes() + self._stored_bytes
         left_free = max(FREE_BYTES_MIN, min(self._reserve_bytes, room // 2))
-        return BlobSpace(self._held.size_bytes, max(0, room - int(free_share * left_free)))
+        return BlobSpace(self._held_bytes, max(0, room - int(free_share * left_free)))
 
     def __contains__(self, name: str) -> bool:
         return name in self._held
@@ -263,6 +356,14 @@ class Store:
     def names(self) -> list[str]:
         with self._lock:
             return list(self._held)
+
+    def names_to_scrub(self) -> list[str]:
+        """One name of each file. A link that has gone counts as a file of its own."""
+        files: dict[object, str] = {}
+        for name in self.names():
+            identity = self._identity(name) if self._twin(name) else 0
+            files.setdefault((body_of(name), identity) if identity else name, name)
+        return list(files.values())
 
     def digests(self) -> list[int]:
         return list(self._held.digests)

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from stoker.blobs.calls import OnProgress, in_time, is_large
 from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.limiter import RequestLimiter
-from stoker.blobs.messages import BlobAnswer, BlobMessage, PutBlob, Relay, Request, unwrapped
+from stoker.blobs.messages import BlobAnswer, BlobMessage, Link, PutBlob, Relay, Request, unwrapped
 from stoker.blobs.names import BLOB_BYTES_MAX, parse_name
 from stoker.config import split_address
 from stoker.net.names import HostName
@@ -137,7 +137,8 @@ class RemoteMember:
 
     async def call(self, request: Request) -> BlobAnswer:
         large, to = is_large(request), request.to if isinstance(request, Relay) else ""
-        if (kind := (isinstance(unwrapped(request), PutBlob), large, to)) not in self._limiters:
+        is_write = isinstance(unwrapped(request), PutBlob | Link)
+        if (kind := (is_write, large, to)) not in self._limiters:
             send = partial(in_time, self.name, self._send)
             self._limiters[kind] = RequestLimiter(_CALLS_AT_ONCE[large], send)
         return await self._limiters[kind].call(request)

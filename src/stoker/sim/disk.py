@@ -130,6 +130,12 @@ class SimDisk:
     def read(self, path: str) -> bytes:
         return self._file(path).data
 
+    def link(self, path: str, to: str) -> None:
+        self._folder(to).files[to] = self._file(path)
+
+    def identity(self, path: str) -> int:
+        return id(self._file(path))
+
     def uncache(self, path: str) -> None:
         self._file(path)
 
@@ -146,12 +152,12 @@ class SimDisk:
     def _folder(self, path: str) -> _Folder:
         if folder := self._folders.get(path.partition("/")[0]):
             return folder
-        raise FileNotFoundError(path)
+        raise FileNotFoundError(errno.ENOENT, "No such folder", path)
 
     def _file(self, path: str) -> _SimFile:
         if file := self._folder(path).files.get(path):
             return file
-        raise FileNotFoundError(path)
+        raise FileNotFoundError(errno.ENOENT, "No such file", path)
 
     def after_any_power_cut(self, path: str) -> bytes | None:
         """What the file is sure to hold."""
