@@ -32,7 +32,7 @@ if TYPE_CHECKING:
     )
     from stoker.workflow.app import App
     from stoker.workflow.chats import Chat, Model
-    from stoker.workflow.failures import CallFailed
+    from stoker.workflow.failures import CallFailed, Fail
     from stoker.workflow.handles import Agent, Tool
     from stoker.workflow.keeping import Directory, directory
     from stoker.workflow.messages import Message, Reply, ToolCall
@@ -60,8 +60,8 @@ __version__ = "0.5.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
-    "ConfigError", "Confinement", "Conflict", "Directory", "Event", "Forbidden", "Future", "Gone",
-    "Info", "Message", "Model", "NotFound", "Output", "OverBudget", "Prompt", "Provisional",
+    "ConfigError", "Confinement", "Conflict", "Directory", "Event", "Fail", "Forbidden", "Future",
+    "Gone", "Info", "Message", "Model", "NotFound", "Output", "OverBudget", "Prompt", "Provisional",
     "Question", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step",
     "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "Workspace",
     "ask_user", "directory", "emit", "info", "label", "now", "partial_reply", "random", "receive",
@@ -76,7 +76,7 @@ _HOMES = {
     "OverBudget TooLarge Unauthorized Unavailable",
     "workflow.app": "App",
     "workflow.chats": "Chat Model",
-    "workflow.failures": "CallFailed",
+    "workflow.failures": "CallFailed Fail",
     "workflow.replay.futures": "Future",
     "workflow.handles": "Agent Tool",
     "workflow.keeping": "Directory directory",

@@ -117,6 +117,15 @@ async def test_what_was_carried_can_be_lent_to_children(c):
     assert answers == ["3:a 1", "5:child 2", "6:b 3", "8:child 4", "8:child 5", "9:c 6"]
 
 
+@pytest.mark.parametrize("idle_s", [1, 200])
+@simulated()
+async def test_an_operator_can_read_a_carried_chat(c, idle_s):
+    session = await opened(c)
+    await turn(session, "a")
+    await asyncio.sleep(idle_s)
+    assert [each.message["content"] for each in (await session.chats())[2:]] == ["a", "3:a"]
+
+
 @simulated()
 async def test_a_restart_frees_what_it_does_not_carry(c):
     session = await opened(c)

@@ -178,7 +178,7 @@ def test_a_failed_session_is_logged_once_without_its_message(caplog):
         raise KeyError("private")
 
     Driver(main), Driver(main, replaying=True), Driver(main, path="0.1")
-    assert caplog.messages == ["session s fails with KeyError: see `stoker show`"]
+    assert caplog.messages == ["session s has raised KeyError: see `stoker show`"]
 
 
 async def sleeps():

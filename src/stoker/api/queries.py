@@ -60,6 +60,10 @@ class Answering(Writing, kw_only=True):
     at: Annotated[float, Meta(description="The `at` of the question's event.")]
 
 
+class Resuming(OfSession):
+    abandon_turn: Annotated[bool, Meta(description="Begin again from the last restart.")] = False
+
+
 class Describing(OfSession):
     wait_s: Wait = 0.0
 

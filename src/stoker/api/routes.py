@@ -327,10 +327,11 @@ async def close_session(request: web.Request, query: queries.OfSession) -> web.S
     )
 
 
-@_route("POST /v1/sessions/{id}/resume", queries.OfSession, bodies.Status)
-async def resume_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
+@_route("POST /v1/sessions/{id}/resume", queries.Resuming, bodies.Status)
+async def resume_session(request: web.Request, query: queries.Resuming) -> web.StreamResponse:
     """Replay a parked session again."""
     resume = requests.Resume(*_session(request, query), request_id=_request_id(request))
+    resume.abandon_turn = query.abandon_turn
     return await _answer(request, _pinned(request, resume, query))
 
 

@@ -351,6 +351,15 @@ def _control_command(verb: str, text: str) -> click.Command:
     return command
 
 
+@click.command()
+@_SESSION
+@click.option("--abandon-turn", is_flag=True, help="Begin again from its agent's last restart.")
+@connected
+def resume(client: Client, as_json: bool, session_id: str, abandon_turn: bool) -> None:
+    """Replay a parked session again."""
+    _echo_state(client.session(session_id).resume(abandon_turn=abandon_turn), as_json)
+
+
 def _echo_state(status: Status, as_json: bool) -> None:
     if as_json:
         echo_json(status)
@@ -362,5 +371,5 @@ COMMANDS = [
     *(start, follow, send, questions, answer, result, list_sessions, show, drop_events),
     _control_command("cancel", "Cancel a session's agent, and let it clean up."),
     _control_command("close", "End a session now, running none of its code."),
-    _control_command("resume", "Replay a parked session again."),
+    resume,
 ]

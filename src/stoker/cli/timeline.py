@@ -44,6 +44,7 @@ def echo_timeline(timeline: Timeline, every: bool) -> None:
         echo(status.error.traceback, nl=False)
     for failure in status.unhandled:
         echo(f"Unhandled {failure.kind}: {failure.message}", fg="red")
+        echo(failure.traceback, nl=False)
     if status.unread:
         echo(f"It has {counted(status.unread, 'unread message')}; --messages lists those it holds.")
     echo(f"\n{turn.why}")

@@ -475,9 +475,10 @@ class AsyncSession:
             with suppress(NotFound):
                 await self._change(request)  # An opening may have landed just before the bar.
 
-    async def resume(self) -> Status:
-        """Replay a parked session again."""
-        return await self._change(requests.Resume(self.id, self.tenant))
+    async def resume(self, *, abandon_turn: bool = False) -> Status:
+        """Replay a parked session again. With `abandon_turn`, its first agent begins again from
+        its last restart instead, and the message that began the turn is dropped."""
+        return await self._change(requests.Resume(self.id, self.tenant, abandon_turn=abandon_turn))
 
     async def _read_generation(self, opening: bool = False) -> str:
         request = requests.ReadGeneration(self.id, self.tenant, opening)

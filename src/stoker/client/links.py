@@ -188,6 +188,8 @@ def _call_for(request: Request) -> _HttpCall:
         case requests.ReadEvents(after=after, wait_s=wait_s):
             query |= {"after": after, "wait_s": wait_s}
             return _HttpCall("GET", f"{path}/events", bodies.EventPage, query)
+        case requests.Resume(abandon_turn=True):
+            return _HttpCall("POST", f"{path}/resume", bodies.Status, query | {"abandon_turn": 1})
         case requests.Close(delete=True):
             return _HttpCall("DELETE", path, bodies.Status, query)
         case requests.ReadMessages(after=after):

@@ -1,6 +1,7 @@
 """Replays a session in the host's workers, apart from the core, so none of it is acted on."""
 
 import asyncio
+from collections.abc import Collection
 
 from stoker.host.core import upgrades
 from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent, StopAgent
@@ -10,12 +11,24 @@ from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import Call, CallKind, ChatState, RunStart
 
 
+def chats_of(start: RunStart, asked: Collection[ChatState]) -> list[tuple[str, ChatState]]:
+    """A run's chats, each with its agent's path: those that its restart carried and that it has yet
+    to continue, and those that it has sent to a model."""
+    carried = start.chats if start.first_index else ()
+    held = []
+    for number, given in enumerate(carried, start.first_index - len(carried)):
+        count = len(transcript := given.transcript())
+        if not any(each.transcript.starts_with(count, transcript.digests[-1]) for each in asked):
+            held.append(ChatState(number, transcript))
+    return [(start.agent, chat) for chat in (*held, *asked)]
+
+
 class DryReplay:
     def __init__(self) -> None:
         self.trouble = ""
         """Why the session could not go on, if it was waiting."""
-        self.chats: dict[tuple[str, ChatState], None] = {}
-        """Those that have been sent to a model, each with its agent's path."""
+        self.chats: list[tuple[str, ChatState]] = []
+        """As `chats_of` gives them."""
         self.upgrades = False
 
     async def run(self, runtime: Runtime, start: RunStart, history: History) -> list[Call]:
@@ -25,6 +38,7 @@ class DryReplay:
             if not unrun:
                 return []
             del journal[unrun - 1 :]
+        asked = dict[ChatState, None]()
         children, events_left = dict[int, Call](), len(journal) + 1
 
         def hear(event: AgentRan | AgentParked) -> None:
@@ -38,7 +52,7 @@ class DryReplay:
             children.update(
                 {call.index: call for call in event.calls if call.kind is CallKind.AGENT}
             )
-            self.chats |= {(start.agent, call.chat): None for call in event.calls if call.chat}
+            asked.update({call.chat: None for call in event.calls if call.chat})
             if not (events_left := events_left - (not event.more)):
                 over.set()
 
@@ -49,6 +63,7 @@ class DryReplay:
             await over.wait()
         finally:
             runtime.executor.stop(StopAgent(task))
+        self.chats += chats_of(start, asked)
         return [*children.values()]
 
 

@@ -6,7 +6,7 @@ from stoker.host.core import upgrades
 from stoker.host.storage.history import History, child_start
 from stoker.protocol.sharding import id_in
 from stoker.workflow.app import App
-from stoker.workflow.calls import Call, CallKind, Parked, RunStart
+from stoker.workflow.calls import AgentFailed, Call, CallKind, Parked, RunStart
 from stoker.workflow.replay.run import WorkflowRun
 from stoker.workflow.rules import following
 
@@ -52,6 +52,8 @@ def why_parks(
                 replay = _Replay(run, start, history)
                 if start.trial is not None:
                     app.judge(run, start.trial)
+                if run.ending.bug and history.has_rested and not run.ending.asked_to_stop:
+                    raise AgentFailed(start.name, run.ending.bug)
                 run.check_old_rules()
                 if in_doubt and not run.is_plain():
                     doubt = doubt or upgrades.why_in_doubt(start)

@@ -127,6 +127,8 @@ class Resume(SessionRequest):
 
     request_id: str = ""
     """Of the copies that share one, only the first resumes."""
+    abandon_turn: bool = False
+    """Its first agent begins again from its last restart."""
 
 
 class DropEvents(SessionRequest):

@@ -44,7 +44,7 @@ from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.testing.sharing import ToolsGlobals, refuse_open_connections
 from stoker.workflow.app import App
-from stoker.workflow.calls import Call, CallKind, GivenChat, Parked, RunEnded, RunStart
+from stoker.workflow.calls import AgentFailed, Call, CallKind, GivenChat, Parked, RunEnded, RunStart
 from stoker.workflow.decisions import add_decision
 from stoker.workflow.objects.guard import stepwise
 from stoker.workflow.objects.lifecycle import forget_classes
@@ -110,6 +110,13 @@ class RehearsedAgent:
         self.commit(CANCEL_INDEX, _CANCELLED)
 
     def _act(self) -> None:
+        if (
+            (bug := self.run.ending.bug)
+            and self._host.has_rested
+            and not self.run.ending.cancel_stands
+        ):
+            (parked := AgentFailed(self._start.name, bug)).add_note(parked.failure.traceback)
+            raise parked
         fresh, cancels = [call.index for call in self.run.calls], list(self.run.cancels)
         self.out.update((call.index, call) for call in self.run.calls)
         if self.run.decided is not None:
@@ -301,6 +308,8 @@ class RehearsalHost:
         self.changed = asyncio.Event()
         self.error: BaseException | None = None
         self.queued = 0
+        self.has_rested = False
+        """The session has waited for its client, so a bug parks it."""
         self._loop, self._models, self._entries = loop, models, 0
         self._stubs, self._concurrent = set(tools), ConcurrentCalls()
         self._isolation, self._may_remember = Isolation(), may_remember

@@ -175,6 +175,7 @@ class Rehearsal:
             elif not host.queued and ((waits and waits <= {*FROM_THE_USER}) or not root.out):
                 await asyncio.sleep(0)  # A step that has just parked reports that a turn later.
                 if host.error is None:
+                    host.has_rested = True
                     return
             else:
                 host.changed.clear()

@@ -248,6 +248,18 @@ class OutcomeChanged(Parked):
     """The replay has failed its `Trial`. A resume accepts what it does."""
 
 
+class AgentFailed(Parked):
+    """A bug has reached the first agent of a session that has waited."""
+
+    def __init__(self, agent: str, failure: bytes) -> None:
+        self.failure = json.decode(failure, type=Failure)
+        super().__init__(
+            f"the agent {agent} raised {self.failure.kind}: {self.failure.message[:1000]}. The "
+            "session has kept its files and messages. Deploy a fix, or abandon the turn. To end a "
+            "session on purpose, raise stoker.Fail"
+        )
+
+
 class MessagesDropped(Parked):
     """The agent has read a chat whose messages only its host holds. A replay brings them back."""
 
@@ -266,6 +278,14 @@ def handed_on(args: bytes) -> list[bytes]:
     return [bytes(each) for each in json.decode(fields.get(UNREAD, b"[]"), type=list[Raw])]
 
 
+class RunEnding(Protocol):
+    restarting: bool
+    """The agent has called `restart`, and may still have calls running."""
+    bug: bytes
+    """The `Failure` of a first agent, unless that was on purpose. Its host may park the session in
+    place of the step that set this, and so before anything of the agent's is ended."""
+
+
 class AgentRun(Protocol):
     """One agent on its own loop. The host drains `calls` and `cancels` after each method."""
 
@@ -281,6 +301,9 @@ class AgentRun(Protocol):
     """The last step's number and decision, if the host must store one ahead of the step's calls."""
     forks: list[Fork] | None
     """A host that keeps its own copies of the run's chats sets this, and drains it."""
+
+    @property
+    def ending(self) -> RunEnding: ...
 
     def start(self, replaying: bool) -> None:
         """Run until it waits. Raises `Parked`."""

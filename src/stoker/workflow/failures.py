@@ -49,6 +49,18 @@ class CallFailed(Exception):
         return f"{self.call} failed: {self.kind}: {self.message}"
 
 
+class Fail(Exception):
+    """Ends a session as failed, on purpose. Any other exception parks one that has waited."""
+
+
+def is_on_purpose(error: BaseException) -> bool:
+    """A `Fail` keeps its meaning as it passes up through task groups and other agents."""
+    if isinstance(error, BaseExceptionGroup):
+        return any(map(is_on_purpose, error.exceptions))
+    has_passed = isinstance(error, CallFailed) and _full_name(Fail) in error._classes
+    return has_passed or isinstance(error, Fail)
+
+
 class Raised(Failure, omit_defaults=True):
     """A failure as a journal has it."""
 

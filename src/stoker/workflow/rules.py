@@ -18,7 +18,8 @@ CONTRACT_RULES = 4
 EXACT_RULES = 5
 """The first rules after release 0.5.0. The contracts are the same, but are kept in more cases."""
 CARRYING_RULES = 6
-"""The first rules by which a restart carries objects, and chats go to other runs by reference."""
+"""The first rules by which a restart carries objects, chats go to other runs by reference, and a
+bug parks a session that has waited."""
 
 _RULES: ContextVar[int] = ContextVar("stoker.rules", default=0)
 follow = _RULES.set

@@ -1,5 +1,6 @@
 """A session's tree of agents: launching them, passing on their entries, and retiring them."""
 
+from itertools import starmap
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -63,6 +64,8 @@ OUTAGE_S = 5.0
 """A longer delay than a takeover causes."""
 UNHANDLED_CHARS_MAX = 300
 """The limit on a failure's message. Each host keeps all its sessions' rows in memory."""
+TRACEBACKS_MAX, TRACEBACK_CHARS_MAX = 2, 1500
+"""For the same reason, only the first unhandled failures keep the ends of their tracebacks."""
 _RECEIVE = receive_call().fingerprint
 _SLEEP, _AGENT = CallKind.SLEEP, CallKind.AGENT
 _ENDINGS: dict[OutcomeStatus, Ending] = {
@@ -281,6 +284,7 @@ class Agents:
             return
         agent.unfed -= 1
         tree.unfed -= 1
+        agent.restarting = ran.restarting
         if ran.returned:
             _note_return(agent)
         if agent.queued and not agent.is_behind:
@@ -573,14 +577,16 @@ def _note_return(agent: AgentState) -> None:
         agent.end_cause = agent.cause
 
 
+def _in_brief(place: int, failure: Failure) -> Failure:
+    trace = failure.traceback[-TRACEBACK_CHARS_MAX:] if place < TRACEBACKS_MAX else ""
+    return Failure(failure.kind[:UNHANDLED_CHARS_MAX], failure.message[:UNHANDLED_CHARS_MAX], trace)
+
+
 def _note_loose_ends(agent: AgentState, ran: AgentRan) -> None:
     holding, path = agent.session.holding, agent.start.agent
     unhandled = holding.get(path, NO_LOOSE_ENDS).unhandled
     if ran.unhandled is not None:
-        unhandled = tuple(
-            Failure(each.kind[:UNHANDLED_CHARS_MAX], each.message[:UNHANDLED_CHARS_MAX])
-            for each in ran.unhandled[:UNHANDLED_MAX]
-        )
+        unhandled = tuple(starmap(_in_brief, enumerate(ran.unhandled[:UNHANDLED_MAX])))
     if ran.unread or unhandled:
         holding[path] = LooseEnds(ran.unread, unhandled)
     else:

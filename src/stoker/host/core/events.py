@@ -150,6 +150,7 @@ class Unpark(Struct):
 
     session: SessionState
     request_id: str = ""
+    abandons_turn: bool = False
 
 
 class DropEventsRequested(Struct):

@@ -32,7 +32,7 @@ from stoker.host.storage.files import warm_until
 from stoker.host.storage.records import Finished, Rebound, Record
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Returned, Texts, Trial
-from stoker.workflow.calls import Parked
+from stoker.workflow.calls import AgentFailed, Parked
 
 BROKEN = "Stoker failed to run it: see the host's log"
 TIMERS_AT_ONCE = 256
@@ -83,7 +83,7 @@ class HostCore:
             ev.AnswerRequested: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
             ev.CancelRequested: lambda e: sessions.cancel(e.session, e.request_id),
             ev.CloseRequested: lambda e: sessions.close(e.session, "closed"),
-            ev.Unpark: lambda e: sessions.resume(e.session, e.request_id),
+            ev.Unpark: lambda e: sessions.resume(e.session, e.request_id, e.abandons_turn),
             ev.DropEventsRequested: lambda e: sessions.drop_events(e.session, e.through),
             ev.Listen: self._on_listen,
             ev.Watch: self._on_watch,
@@ -258,6 +258,8 @@ class HostCore:
         tree = session.tree
         assert tree is not None and agent.launched
         if not session.finishing and session.shard.owned:
+            if ran.bug and session.history.has_rested and not session.cancelled_at:
+                return self._sessions.park(session, AgentFailed(agent.start.name, ran.bug))
             self._guard(session, self._agents.on_ran, agent, tree, ran)
             if agent.replayed_spans is None:
                 self._advance(session)

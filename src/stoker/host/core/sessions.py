@@ -3,7 +3,7 @@
 import logging
 from functools import partial
 
-from stoker.host.core import unread, unsaved, upgrades
+from stoker.host.core import abandoning, unread, unsaved, upgrades
 from stoker.host.core.agents import Agents
 from stoker.host.core.backlog import Heard
 from stoker.host.core.bindings import Bindings
@@ -50,7 +50,14 @@ from stoker.host.storage.stored import Stored
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Saved
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Blocking, CallKind, OutcomeChanged, Parked, Unconfirmed
+from stoker.workflow.calls import (
+    AgentFailed,
+    Blocking,
+    CallKind,
+    OutcomeChanged,
+    Parked,
+    Unconfirmed,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -373,7 +380,8 @@ class SessionHandler:
         elif blocking:
             self._halt(session, str(reason))
         else:
-            self._stop_running(session, str(reason))
+            failure = reason.failure if isinstance(reason, AgentFailed) else None
+            self._stop_running(session, str(reason), failure)
             session.outcome_changed = isinstance(reason, OutcomeChanged)
 
     def _halt(self, session: SessionState, reason: str, lapses: bool = True) -> None:
@@ -386,10 +394,13 @@ class SessionHandler:
         self._stop_running(session, reason)
         self._proposals.propose(session, Halted(reason, unrun, code=code, held=session.held()))
 
-    def _stop_running(self, session: SessionState, reason: str) -> None:
-        logger.warning("session %s is parked: %s", session.id, reason)
+    def _stop_running(
+        self, session: SessionState, reason: str, cause: Failure | None = None
+    ) -> None:
+        said = f"its agent raised {cause.kind}" if cause else reason  # It may hold users' data.
+        logger.warning("session %s is parked: %s", session.id, said)
         self._state.counters["parked"] += 1
-        session.parked = Failure("Parked", reason)
+        session.parked = Failure("Parked", reason, cause.traceback if cause else "")
         self._turns.timelines.store_all(session, stopped=session.turn is not None)
         if session.tree is not None or not session.history.parked_at:
             self._proposals.propose(session, Stood(self._proposals.wall(session), is_parked=True))
@@ -405,12 +416,15 @@ class SessionHandler:
 
     # Clients' requests
 
-    def resume(self, session: SessionState, request_id: str) -> None:
+    def resume(self, session: SessionState, request_id: str, abandons_turn: bool) -> None:
         """Its id is stored even if there is nothing to resume, since the session may park later."""
         digest = request_digest(request_id)
         if digest in session.history.resumes or _resume_id(digest) in session.posting:
             return
-        if session.parked and not session.finishing:
+        if abandons_turn:
+            record = abandoning.restart_of(session, self._proposals.wall(session))
+            self._proposals.propose(session, record)
+        elif session.parked and not session.finishing:
             self.unpark(session)
         else:
             self.wake(session)
@@ -546,6 +560,9 @@ class SessionHandler:
                     session.tree.todo.extend(premises.popleft()[1])
             case EventEmitted():
                 notify(self._outbox, session)
+            case Restarted(abandons=True) if not session.finishing:
+                session.holding, session.outcome_changed = {}, False
+                self.unpark(session)
             case Restarted() | Upgraded() if session.tree is not None and not session.finishing:
                 if type(record) is Upgraded:  # Its objects' files are saved as they end.
                     self._bindings.release(session)

@@ -41,7 +41,7 @@ from stoker.protocol.direct import Listener
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Span, State
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Call, ChatState, RunEnded
+from stoker.workflow.calls import Call, CallKind, ChatState, RunEnded
 
 SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
@@ -324,6 +324,14 @@ class SessionState:
         """False while the replay has yet to show whether it waits for a message."""
         return self.finishing or not self.tree or self.tree.live[ROOT].replayed_spans is None
 
+    @property
+    def between_runs(self) -> bool:
+        """Only commits stand between its first agent and a new run, which may want a message."""
+        root = self.tree.live[ROOT] if self.tree and not self.finishing else None
+        if root is None or not (root.restarting or (root.ended and root.ended.upgrades)):
+            return False
+        return all(future.call.kind is CallKind.EMIT for future in root.futures.values())
+
     def wall(self, now: float, wall: float) -> float:
         """The host's time, unless the session has seen a later one. Then it counts on from there:
         its agents' clocks never go back, and if they stood still no timer would be on time."""
@@ -399,6 +407,8 @@ class AgentState(AgentTask):
     cause: int = 0
     cause_at: float = 0.0
     """The index and the time of the last entry that it has had."""
+    restarting: bool = False
+    """As in `RunEnding`."""
     end_cause: int | None = None
     """The index of the entry at which its function returned, or of a call that followed from it."""
     left_behind: frozenset[int] = frozenset()

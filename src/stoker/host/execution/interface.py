@@ -72,6 +72,9 @@ class AgentRan(Struct, gc=False):
     """In the first piece: the number of the step, and its `AgentRun.decision`."""
     returned: bool = False
     """`AgentRun.has_returned`."""
+    restarting: bool = False
+    bug: bytes = b""
+    """Both are as in `RunEnding`. Every piece has the bug."""
 
 
 class AgentParked(Struct, gc=False):

@@ -69,14 +69,17 @@ class Playback:
             if self._handed < len(calls):
                 self.calls_made += CALLS_A_PIECE
                 calls = calls[first : self._handed]
-                self.on_ran(AgentRan(self.task, entry, calls, cancels, None, True, decided=decided))
+                piece = AgentRan(self.task, entry, calls, cancels, None, True, decided=decided)
+                piece.bug = run.ending.bug
+                self.on_ran(piece)
                 return True
             calls, self._handed = calls[first:], 0
         run.calls = []
         self.calls_made += len(calls)
         plain = self.task.start.loop_rules >= CONTRACT_RULES or run.is_plain()
-        news = run.unhandled(), plain, run.unread, decided, run.has_returned()
-        self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news))
+        ending = run.ending
+        news = run.unhandled(), plain, run.unread, decided, run.has_returned(), ending.restarting
+        self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news, ending.bug))
         return self.fed < self._stretch
 
     def awaited_calls(self) -> list[int]:

@@ -326,7 +326,9 @@ class RemoteRun:
         if part.decided is not None:
             add_decision(self._decided, *part.decided)
         news = part.more, part.unhandled, part.plain, part.unread, part.decided, part.returned
-        self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, *news))
+        self._emit(
+            AgentRan(self.task, entry, calls, part.cancels, ended, *news, part.restarting, part.bug)
+        )
 
     def _park(self, reason: Parked) -> None:
         self.halt()

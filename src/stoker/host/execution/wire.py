@@ -143,6 +143,8 @@ class Ran(RanPart, tag=1):
     unread: int
     decided: tuple[int, bytes] | None
     returned: bool
+    restarting: bool
+    bug: bytes
 
 
 class FetchJournal(_Wire, tag=2):

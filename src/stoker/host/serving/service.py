@@ -23,10 +23,10 @@ from stoker.errors import (
     Unavailable,
 )
 from stoker.host.cluster.peers import Peers
-from stoker.host.core import events
+from stoker.host.core import abandoning, events
 from stoker.host.core.backlog import POLL_WAITED_S, REQUEST_WAITED_S
 from stoker.host.core.state import SessionState
-from stoker.host.dry_replay import replay_dry
+from stoker.host.dry_replay import chats_of, replay_dry
 from stoker.host.execution.outline import Outline
 from stoker.host.runtime import Runtime
 from stoker.host.serving import groups, naming
@@ -44,7 +44,13 @@ from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import BARRIER, Shard
 from stoker.host.shards.tombstones import UNKNOWN_GENERATION, names_of, uid_of
-from stoker.host.storage.history import answer_id, is_same_message, json_part, message_digest
+from stoker.host.storage.history import (
+    answer_id,
+    is_same_message,
+    json_part,
+    message_digest,
+    request_digest,
+)
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import (
     INBOX_MESSAGES_MAX,
@@ -142,7 +148,7 @@ class SessionService:
                 await self._mark_awaited(shard, session, ASK_AT_STOP_WAIT_S)
                 self._change(events.CloseRequested(session))
             case rq.Resume():
-                await self._resume(shard, session, request.request_id)
+                await self._resume(shard, session, request)
             case rq.DropEvents():
                 _check_cursor(session, request.through, request.cursor_at)
                 await self._drop_events(shard, session, request.through)
@@ -208,6 +214,15 @@ class SessionService:
                     break
                 await self._await_news(shard, session.id, left_s)
             _require_resident(shard, session)
+
+    async def _await_next_run(self, shard: Shard, session: SessionState) -> None:
+        """A client sees a turn's last event before the restart that follows it. Its next message
+        should still be checked against the receive of the next run."""
+        deadline_s = self._rt.now() + STATUS_WAIT_S
+        while session.between_runs and (left_s := deadline_s - self._rt.now()) > 0:
+            await self._await_news(shard, session.id, left_s)
+            _require_resident(shard, session)
+            await self._await_replay(shard, session, REPLAY_WAIT_S)
 
     async def _await_advancing_replay(self, shard: Shard, session: SessionState) -> None:
         """Only a replay can tell which messages were read, and a clean-up's timeouts must not start
@@ -363,6 +378,7 @@ class SessionService:
         self._check_room(shard, session, request)
         rt.handle(events.Wake(session))
         await self._await_replay(shard, session, REPLAY_WAIT_S)
+        await self._await_next_run(shard, session)
         if not _is_listening(session):
             raise Unavailable(f"session {session.name!r} is still being replayed: send again")
         if session.tree is not None and session.tree.receivers:
@@ -484,11 +500,14 @@ class SessionService:
             raise Conflict(f"session {session.name!r} has no event {through}: its last is {count}")
         self._change(events.DropEventsRequested(session, through))
 
-    async def _resume(self, shard: Shard, session: SessionState, request_id: str) -> None:
+    async def _resume(self, shard: Shard, session: SessionState, request: rq.Resume) -> None:
         if session.tree is not None and session.tree.woke_at:  # It may be about to park again.
             await self._await_advancing_replay(shard, session)
         await self._settle_if_parked(shard, session)
-        self._change(events.Unpark(session, request_id))
+        is_repeat = request_digest(request.request_id) in session.history.resumes
+        if request.abandon_turn and not is_repeat and (why := abandoning.why_not(session)):
+            raise Conflict(f"the turn of {session.name!r} cannot be abandoned: {why}")
+        self._change(events.Unpark(session, request.request_id, request.abandon_turn))
         await self._await_replay(shard, session)
 
     # Reading
@@ -511,9 +530,9 @@ class SessionService:
                 raise Conflict(f"the chats of {session.name!r} cannot be read until it is resumed")
             replay = await replay_dry(self._rt, session.id, session.history)
             if session.tree is None and not session.finishing:
-                return [*replay.chats]
+                return replay.chats
         live = session.tree.live.items() if session.tree else ()
-        return [(path, chat) for path, agent in live for chat in agent.chats.values()]
+        return [each for _, agent in live for each in chats_of(agent.start, agent.chats.values())]
 
     async def _describe(self, manager: ShardManager, request: rq.Describe) -> rq.SessionStatus:
         poll = rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)

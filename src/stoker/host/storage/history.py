@@ -244,6 +244,8 @@ class History(Struct):
     """By agent. Its entry in `restarts` then has no `args`."""
     replaced: dict[int, str] = {}
     """`EventEmitted.replaces`, by the event's number."""
+    has_rested: bool = False
+    """It has been at rest, in this run or an earlier one, so a bug parks it."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -345,13 +347,7 @@ class History(Struct):
                 self.opened, self.at_rest = replace(self.opened, version=version), False
                 self.size -= sum(map(len, self.decided.pop(ROOT, {}).values()))
             case Finished():
-                for agent in [
-                    *self.journals,
-                    *self.restarts,
-                    *self.leaving,
-                    *self.loans,
-                    *self.decided,
-                ]:
+                for agent in self._agents():
                     self._forget(agent)
                 self.questions = {}
                 self.finished, self.halted, self.suspects = record, "", {}
@@ -369,7 +365,7 @@ class History(Struct):
                     self.kept[name] = record
                     self.size += RECORD_BYTES
             case Rested():
-                self.at_rest = True
+                self.at_rest = self.has_rested = True
             case Replayed(code, old_rested_at, is_accepted):
                 self.opened = replace(self.opened, code=code)
                 self._read_old_rest(old_rested_at)
@@ -419,6 +415,12 @@ class History(Struct):
                 raise AssertionError("a large record must be read before it is applied")
         return None
 
+    def _agents(self) -> list[str]:
+        """Those of which it holds anything, some more than once."""
+        asking = (each.agent for each in self.questions.values())
+        held = self.journals, self.restarts, self.leaving, self.loans, self.decided, self.suspects
+        return [*chain(*held, self.resumed, asking)]
+
     def _restart(self, record: Restarted) -> None:
         agent, carried, loans = record.agent, None, dict[int, Loan]()
         if record.carries:
@@ -429,6 +431,8 @@ class History(Struct):
                 saved = entry or (old.saved and replace(old.saved, value=b""))
                 loans[number] = Loan(agent, old.count + (old.holder != agent), saved)
             record = replace(record, args=b"")
+        for child in {*self._agents()} - {ROOT} if record.abandons else ():
+            self._forget(child)
         # A cancellation outlives a restart, or the two could race and lose it.
         cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
         self.restarts[agent], self.at_rest = record, False

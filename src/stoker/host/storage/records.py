@@ -118,6 +118,8 @@ class Restarted(_Record, tag=5):
     """For a child, how many of its caller's cancellations it has been sent."""
     carries: bool = False
     """`args` holds `carried.Changes`."""
+    abandons: bool = False
+    """An operator has given up the first agent's run, with its children."""
 
 
 class Upgraded(_Record, tag=27):

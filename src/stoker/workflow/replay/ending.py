@@ -19,12 +19,12 @@ from stoker.protocol.outcomes import OutcomeStatus
 from stoker.workflow.calls import FROM_THE_USER, CallKind, Parked, RunEnded
 from stoker.workflow.encoding.holes import FutureJson, chats_among, fill
 from stoker.workflow.encoding.purposes import Purpose, encoding_for
-from stoker.workflow.failures import describe
+from stoker.workflow.failures import describe, is_on_purpose
 from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.hosted import HostedLoop
 from stoker.workflow.replay.loop import NumberedTask
 from stoker.workflow.replay.waiters import release
-from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES, refuse
+from stoker.workflow.rules import CARRYING_RULES, CONTRACT_RULES, EXACT_RULES, refuse
 
 _log = logging.getLogger("stoker.workflow")
 
@@ -72,8 +72,8 @@ class Ending:
     __slots__ = (
         "_callback_error", "_cancelled_wait", "_carried_on",
         "_forced", "_holes", "_interrupted", "_questions", "_run",
-        "_spared", "_sweeping", "_value", "asked_to_stop", "began_at", "main", "only_calls_left",
-        "restarting", "settled_at", "status",
+        "_spared", "_sweeping", "_value", "asked_to_stop", "began_at", "bug", "main",
+        "only_calls_left", "restarting", "settled_at", "status",
     )  # fmt: skip
 
     main: NumberedTask
@@ -84,6 +84,8 @@ class Ending:
         """The outcome so far. A return or a restart can still become a failure or a cancel."""
         self.settled_at = 0
         """The step in which it first had a `status`."""
+        self.bug = b""
+        """As in `AgentRun`."""
         self.asked_to_stop = False
         self.began_at = -1
         """The index that its next call had when it was first cancelled or failed."""
@@ -188,8 +190,14 @@ class Ending:
         failure.in_clean_up = is_child and self.asked_to_stop and run.rules >= EXACT_RULES
         if not is_child and not run.replaying:  # Its message may hold users' data.
             session = run.origin.session
-            _log.warning("session %s fails with %s: see `stoker show`", session, failure.kind)
+            _log.warning("session %s has raised %s: see `stoker show`", session, failure.kind)
         self._overrule(OutcomeStatus.FAILED, msgspec.json.encode(failure))
+        self._note_bug(error, self._value)
+
+    def _note_bug(self, error: BaseException, failure: bytes) -> None:
+        run = self._run
+        if run.rules >= CARRYING_RULES and "." not in run.origin.agent and not is_on_purpose(error):
+            self.bug = self.bug or failure
 
     @property
     def failure(self) -> bytes:
@@ -212,7 +220,8 @@ class Ending:
             own = {number: None for maker, number in named if maker == self._run.origin.agent}
             return RunEnded(self.status, value, 0, False, (*own,), chats_among(values, what))
         except (Exception, asyncio.CancelledError) as error:
-            return RunEnded(OutcomeStatus.FAILED, msgspec.json.encode(describe(error)), 0)
+            self._note_bug(error, failure := msgspec.json.encode(describe(error)))
+            return RunEnded(OutcomeStatus.FAILED, failure, 0)
 
     # Winding down
 
