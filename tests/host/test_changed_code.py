@@ -42,6 +42,8 @@ def release(flaw=""):
         while True:
             if flaw == "failure":
                 raise KeyError(flaw)
+            if flaw == "giving up":
+                raise stoker.Fail(flaw)
             call = work(await stoker.receive(int))
             if flaw == "in mid-work":
                 raise KeyError(flaw)
@@ -194,9 +196,14 @@ async def test_a_rollback_of_sandboxes_alone_lifts_their_refusal(c, parked_s):
 
 
 @simulated()
-async def test_a_resume_accepts_the_failure(c):
+async def test_a_resume_accepts_a_failure_only_if_it_is_on_purpose(c):
     session = await waiting_session(c)
     await deploy(c, release("failure"))
+    await reach_state(session, "parked")
+    await session.resume()
+    await asyncio.sleep(20)
+    assert "raised KeyError" in (await session.status()).error.message
+    await deploy(c, release("giving up"))
     await reach_state(session, "parked")
     await session.resume()
     await reach_state(session, "failed")

@@ -31,7 +31,7 @@ async def test_a_late_copy_of_a_resume_accepts_no_later_failure(c, was_parked, q
         await deploy(c, make_app(c.runs, "2"))
         await reach_state(session, "parked")
     await resume(c, session, "first")
-    await deploy(c, release("failure"))
+    await deploy(c, release("giving up"))
     await reach_state(session, "parked")
     await asyncio.sleep(quiet_s)
     assert await resume(c, session, "first") == "parked"
@@ -41,7 +41,7 @@ async def test_a_late_copy_of_a_resume_accepts_no_later_failure(c, was_parked, q
 @simulated(hosts=1)
 async def test_a_confirmed_resume_outlives_its_host(c, endless_replays):
     session = await waiting_session(c)
-    await deploy(c, release("failure"))
+    await deploy(c, release("giving up"))
     await reach_state(session, "parked")
     endless_replays.append(True)
     await session.resume()
@@ -78,7 +78,7 @@ async def test_a_resume_waits_for_the_replay_that_parks_its_session_again(c, mon
         asyncio.get_running_loop().call_later(0.1, start, self, order)
 
     monkeypatch.setattr(LocalExecutor, "start", start_late)
-    await deploy(c, release("failure"))
+    await deploy(c, release("giving up"))
     await reach_state(session, "parked")
     await reach(lambda: c.counters()["sessions_evicted"], within_s=600)
     assert await resume(c, session, "first") == "failed"

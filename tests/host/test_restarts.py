@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import wraps
 
 import pytest
 
@@ -216,6 +217,30 @@ async def test_a_session_that_new_code_cannot_take_stays_or_parks(c):
     assert "has no parameter 'tally'" in (await session.status()).error.message
     await deploy(c, release(c.runs))
     assert (await session.next_event()).value == "9:c 3"
+
+
+@pytest.mark.parametrize("raises", [False, True])
+@simulated()
+async def test_a_version_that_would_end_a_waiting_session_parks_it_until_a_rollback(c, raises):
+    session = await opened(c)
+    await turn(session, "a")
+    await asyncio.sleep(200)
+    newer = release(c.runs, "2", [release(c.runs)])
+    handle = newer.agents["main"]
+
+    @wraps(handle.function)
+    async def ending(*args, **options):
+        if raises:
+            raise KeyError("oops")
+
+    handle.function = ending
+    await deploy(c, newer)
+    await session.send("b")
+    for _ in range(2):
+        await reach_state(session, "parked")
+        await crash_hosts(c)
+    await deploy(c, release(c.runs))
+    assert (await session.next_event()).value == "6:b 2"
 
 
 def test_a_rehearsal_carries_chats_and_objects(rehearse):

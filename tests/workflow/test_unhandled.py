@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 import stoker
-from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
+from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.workflow.calls import CallKind
 from stoker.workflow.replay.unhandled import LISTED_MAX
 from tests.workflow import careless
@@ -141,7 +141,11 @@ def test_until_then_it_is_listed_unless_it_is_an_event_s_or_a_callback_s(name):
     if name in AT_ONCE:
         assert d.failure.kind == "Boom"
     else:
-        assert not d.run.ended and d.run.unhandled() == [Failure("Boom", "echo failed: it broke")]
+        (listed,) = d.run.unhandled()
+        assert not d.run.ended and (listed.kind, listed.message) == (
+            "Boom",
+            "echo failed: it broke",
+        )
 
 
 def test_the_list_is_bounded_and_reported_only_when_it_changes():

@@ -76,7 +76,7 @@ async def replay_dry(
         await replay.run(runtime, history.current_start(starts[0]._replace(offer=offer)), history)
         if not replay.upgrades:
             return replay
-        history = upgrades.as_upgraded(history, offer.version)
+        history = upgrades.as_upgraded(history, offer.version, runtime.state.code)
         starts = [starts[0]._replace(trial=upgrades.trial_of(history, runtime.state.code, False))]
     replay.trouble = upgrades.why_unknown(history, runtime.state.versions)
     while starts and not replay.trouble:

@@ -35,7 +35,7 @@ def why_parks(
         return f"it is parked already: {history.halted}"
     try:
         if moves_on(key, history, was_at_rest, apps):
-            history = upgrades.as_upgraded(history, next(iter(apps)))
+            history = upgrades.as_upgraded(history, next(iter(apps)), code)
             was_at_rest = False
     except Parked as parked:
         return str(parked)

@@ -171,6 +171,8 @@ class Trial(NamedTuple):
     that it has made itself, which say nothing of the earlier run."""
     waited_at: int = -1
     """A step of this turn after which it had neither returned nor any work under way."""
+    has_moved: bool = False
+    """It was waiting on another version. This one may make other calls, but must not end it."""
 
 
 class Offer(NamedTuple):

@@ -19,7 +19,7 @@ def why_changed(run: WorkflowRun, trial: Trial) -> str:
     """Empty if the run, which has reached the end of its journal, may go on."""
     if not (outcome := _changed_outcome(run, trial)):
         return ""
-    before = "is waiting" if trial.at_rest else "last ran on other code"
+    before = "is waiting" if trial.at_rest or trial.has_moved else "last ran on other code"
     name = run.origin.name
     return f"the agent {name} {before}, but as soon as it woke it would {outcome}. {_ADVICE}"
 
@@ -27,13 +27,13 @@ def why_changed(run: WorkflowRun, trial: Trial) -> str:
 def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
     waited_at = trial.waited_at if trial.is_new_code else -1
     has_returned = run.ended.status is OutcomeStatus.OK if run.ended else run.ending.has_result
-    if has_returned and run.ending.settled_at <= waited_at:
+    if has_returned and (trial.has_moved or run.ending.settled_at <= waited_at):
         return "end"
     if (ended := run.ended) is not None:
         if ended.status is OutcomeStatus.FAILED:
             return f"fail with {located(ended.value)}"
         return "end" if trial.at_rest and ended.status is not OutcomeStatus.RESTARTED else ""
-    if run.ending.failure and trial.is_new_code:
+    if run.ending.failure and (trial.is_new_code or trial.has_moved):
         return f"fail with {located(run.ending.failure)}"
     for doubt in run.doubts if trial.is_new_code else ():
         if not doubt.is_confirmed:

@@ -205,6 +205,10 @@ class _Splitter:
         row, rename = stored.decode(value, Row), partial(self._rename, shard)
         row.tails = tuple(map(partial(self._tail, shard) if row.spilled else rename, row.tails))
         row.base, row.spilled, row.files = map(rename, (row.base, row.spilled, row.files))
+        row.old_events, row.old_traces = (
+            tuple(replace(each, parts=rename(each.parts)) for each in segments)
+            for segments in (row.old_events, row.old_traces)
+        )
         return stored.encode(row)
 
     def _record(self, shard: int, record: Record) -> Record:

@@ -46,6 +46,7 @@ from stoker.workflow.calls import (
     Offer,
     RunEnded,
     RunStart,
+    Trial,
 )
 from stoker.workflow.decisions import add_decision
 from stoker.workflow.replay.receives import receive_call
@@ -191,7 +192,8 @@ class Agents:
         if agent.caller is not None:
             agent.caller.replayed = False  # No earlier run can have begun this one.
         offer = None if agent.caller else self.offer_for(agent.session)
-        start = agent.start._replace(trial=None, offer=offer)
+        trial = Trial(False, False, has_moved=True) if agent.session.history.moved_at_rest else None
+        start = agent.start._replace(trial=trial, offer=offer)
         again = self.add(agent.session, tree, start, agent.caller)
         again.cancels, again.uncommitted = agent.cancels - spent, agent.uncommitted
         again.last_cancel = agent.last_cancel

@@ -103,10 +103,12 @@ def cut_turn_s(session: SessionState, at: float) -> float:
     return max(at - began_at, 0.0) if is_resting(spans_between(session, began_at, at)) else 0.0
 
 
-def spans_between(session: SessionState, since: float, until: float) -> list[Span]:
+def spans_between(
+    session: SessionState, since: float, until: float, old: Iterable[Traced] = ()
+) -> list[Span]:
     """Return the spans of the calls that were open at some time in between, in the order made."""
     found: dict[tuple[str, int], Span] = {}
-    records = [*session.history.traces, *session.tracing]
+    records = [*old, *session.history.traces, *session.tracing]
     stored = (unpack(it.value, list[Span]) for it in records if it.since < until and it.at >= since)
     live = (agent.spans for agent in (session.tree.live.values() if session.tree else ()))
     for spans in (*stored, *live):

@@ -35,9 +35,12 @@ def has_stood(history: History, was_at_rest: bool) -> bool:
     return was_at_rest or history.at_rest or bool(history.parked_at)
 
 
-def as_upgraded(history: History, version: str) -> History:
-    """A copy for a dry replay. That is held to what any new code is: it must not fail."""
-    copy = replace(history, restarts=dict(history.restarts), decided={})
+def as_upgraded(history: History, version: str, code: str) -> History:
+    """A copy for the dry replay of a session at rest."""
+    opened = replace(history.opened, code=code)
+    copy = replace(
+        history, opened=opened, restarts=dict(history.restarts), decided={}, at_rest=True
+    )
     copy.apply(Upgraded(version, LOOP_RULES))
     return copy
 
@@ -66,7 +69,8 @@ def trial_of(history: History, code: str, was_at_rest: bool) -> Trial | None:
     at_rest = was_at_rest or history.at_rest
     is_new_code = history.opened.code != code
     is_ours = history.opened.agent == GATEWAY_AGENT
-    return Trial(is_new_code, at_rest) if (is_new_code or at_rest) and not is_ours else None
+    trial = Trial(is_new_code, at_rest, has_moved=history.moved_at_rest)
+    return trial if (is_new_code or at_rest or trial.has_moved) and not is_ours else None
 
 
 def halt_has_lapsed(history: History, code: str, sandboxes: str = "") -> bool:

@@ -7,7 +7,7 @@ commit that was made after the request came has landed.
 import asyncio
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 from typing import Literal
 
 import msgspec
@@ -32,6 +32,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving import groups, naming
 from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.live import Follower, LivePusher
+from stoker.host.serving.segments import OldEvents, old_events, old_traces
 from stoker.host.serving.views import (
     chat_messages,
     event_of,
@@ -150,7 +151,9 @@ class SessionService:
             case rq.Resume():
                 await self._resume(shard, session, request)
             case rq.DropEvents():
-                _check_cursor(session, request.through, request.cursor_at)
+                old = await old_events(shard, session, request.through * bool(request.cursor_at))
+                _require_resident(shard, session)
+                _check_cursor(session, request.through, request.cursor_at, old)
                 await self._drop_events(shard, session, request.through)
             case rq.ReadTimeline() | rq.ReadChats():
                 await self._await_replay(shard, session)
@@ -167,7 +170,8 @@ class SessionService:
             return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadTimeline):
             await self._mark_awaited(shard, session, ASK_WAIT_S)
-            return timeline_of(self._rt, session, request.turn)
+            traces = await old_traces(shard, session, request.turn)
+            return timeline_of(self._rt, session, request.turn, traces)
         return self._status(session)
 
     def _change(self, event: events.Event) -> None:
@@ -396,8 +400,9 @@ class SessionService:
             message_digest(request.value, request.asked_at),
             f"question {number} of {session.name!r}",
         )
-        place = number - history.events_dropped - 1  # An open question is never dropped.
-        if 0 <= place < len(history.events) and history.events[place][0] != request.asked_at:
+        old = await old_events(shard, session, number)
+        is_held = history.events_dropped < number <= history.event_count  # An open one always is.
+        if is_held and event_of(history, number, old).at != request.asked_at:
             raise Conflict(
                 f"{what} was asked at another time than the one that you answer, as happens "
                 "after a restore from a backup: read the session's questions again"
@@ -405,7 +410,7 @@ class SessionService:
         if request.stream:
             rt.handle(events.Listen(session))
         checked, proposed = None, False
-        while (first := history.message_ids.get(answer_id(number))) is None:
+        while (first := history.find_id(answer_id(number))[1]) is None:
             _require_resident(shard, session)
             if (asked := history.questions.get(number)) is None:
                 raise Conflict(f"{what} is not open: it was withdrawn, or was never asked")
@@ -581,10 +586,14 @@ class SessionService:
                 and deadline_s < now() + STATUS_WAIT_S
             ):
                 await self._await_replay(shard, found, waited_s=POLL_WAITED_S)
+            old: OldEvents = {}
+            if isinstance(found, SessionState) and found.history.sealed_events:
+                cursor = request.after * bool(request.cursor_at)
+                old = await old_events(shard, found, cursor, max(request.after, 0) + 1)
             page = rq.Events([], status_of(self._rt, id, found))
             if isinstance(found, SessionState):
-                _check_cursor(found, request.after, request.cursor_at)
-                page.events = _events_of(found, request.after)
+                _check_cursor(found, request.after, request.cursor_at, old)
+                page.events = _events_of(found, request.after, old)
             if follower is not None:
                 self._live.attach(follower, id, found)
             left_s, parked = deadline_s - now(), found.state == "parked"
@@ -626,13 +635,12 @@ def _is_crowded(session: SessionState, more: int) -> bool:
 
 def _is_repeat(session: SessionState, request: rq.Send, digest: int) -> bool:
     message_id = request.message_id
-    for known in (session.history.message_ids, session.posting):
-        if message_id in known:
-            first = known[message_id]
-            if first is not None and not is_same_message(first, digest):
-                raise Conflict(f"the message id {message_id!r} was already used for another body")
-            return True
-    return False
+    is_known, first = session.history.find_id(message_id)
+    if not is_known:
+        is_known, first = message_id in session.posting, session.posting.get(message_id)
+    if first is not None and not is_same_message(first, digest):
+        raise Conflict(f"the message id {message_id!r} was already used for another body")
+    return is_known
 
 
 def _same(one: bytes, other: bytes, with_notes: bool) -> bool:
@@ -662,23 +670,26 @@ def _needs_history(row: Row, poll: rq.ReadEvents) -> bool:
     return is_ahead or row.events > poll.after or row.state in _OVER
 
 
-def _check_cursor(session: SessionState, seq: int, at: float) -> None:
+def _check_cursor(session: SessionState, seq: int, at: float, old: OldEvents) -> None:
     """A restore gives numbers to other events, so only its time shows which one a client read."""
     history = session.history
     is_held = history.events_dropped < seq <= history.event_count
-    if at and (seq > history.event_count or (is_held and event_of(history, seq).at != at)):
+    if at and (seq > history.event_count or (is_held and event_of(history, seq, old).at != at)):
         raise Conflict(
             f"session {session.name!r} no longer has the event {seq} that you read, as happens "
             "after a restore from a backup: read its events again from an earlier cursor"
         )
 
 
-def _events_of(session: SessionState, after: int) -> list[rq.SessionEvent]:
+def _events_of(session: SessionState, after: int, old: OldEvents) -> list[rq.SessionEvent]:
     if max(after, 0) < (dropped := session.history.events_dropped):
         raise Conflict(
             f"session {session.name!r} has dropped its first events: read with `after={dropped}`"
         )
     numbers = range(max(after, 0) + 1, session.history.event_count + 1)
+    if old:  # The page ends with the segment that was read.
+        at_hand = takewhile(lambda seq: seq in old or seq > session.history.events_before, numbers)
+        return _page_of(event_of(session.history, seq, old) for seq in at_hand)
     return _page_of(event_of(session.history, seq) for seq in numbers) if numbers else []
 
 

@@ -3,7 +3,7 @@
 import heapq
 from bisect import insort
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain, islice
 from math import inf
@@ -17,10 +17,11 @@ from stoker.host.core.failures import brief_failure, failure_of
 from stoker.host.core.state import HELD, SessionState
 from stoker.host.core.timelines import spans_between
 from stoker.host.runtime import Runtime
+from stoker.host.serving.segments import OldEvents
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage.history import History
-from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, ROOT, Row
+from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, ROOT, Row, Traced
 from stoker.protocol.outcomes import OK, Failure, Timing
 from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK, split_output
 from stoker.protocol.requests import ListSessions, SessionEvent, SessionStatus, Span, TimelineReply
@@ -88,9 +89,12 @@ def messages_after(session: SessionState, after: int) -> Iterator[SessionEvent]:
         yield SessionEvent(seq, at, as_output(value))
 
 
-def event_of(history: History, seq: int) -> SessionEvent:
+def event_of(history: History, seq: int, old: OldEvents | None = None) -> SessionEvent:
     asked = history.questions.get(seq)
-    at, value = history.events[seq - history.events_dropped - 1]
+    if old and seq in old:
+        at, value = old[seq].at, old[seq].value
+    else:
+        at, value = history.events[seq - history.events_before - 1]
     schema = asked.schema if asked else history.asked.get(seq, b"")
     return SessionEvent(seq, at, value, schema, closed=bool(schema) and asked is None)
 
@@ -107,7 +111,9 @@ def as_output(message: bytes) -> bytes:
     return message
 
 
-def timeline_of(runtime: Runtime, session: SessionState, turn: int) -> TimelineReply:
+def timeline_of(
+    runtime: Runtime, session: SessionState, turn: int, old: Sequence[Traced] = ()
+) -> TimelineReply:
     """Return the timeline of the turn with this number, or with 0 of the latest."""
     history = session.history
     times, turn = [*history.turn_times, inf], turn or history.turns
@@ -127,7 +133,7 @@ def timeline_of(runtime: Runtime, session: SessionState, turn: int) -> TimelineR
     args = _without_notes(history.opened.args)
     return TimelineReply(
         status_of(runtime, session.id, session), runtime.wall_of(session),
-        spans_between(session, since, until), since, turn, first,
+        spans_between(session, since, until, old), since, turn, first,
         args[:ARGS_BYTES_MAX].decode(errors="ignore") + "…" * (len(args) > ARGS_BYTES_MAX),
         history.restart_count,
     )  # fmt: skip

@@ -7,6 +7,7 @@ has landed does it delete the blobs that nothing names any more. See journal/his
 import asyncio
 from collections.abc import AsyncIterator, Callable, Container, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, pairwise
 
 from msgspec import DecodeError
@@ -16,6 +17,7 @@ from stoker.blobs.names import LAYER_KIND, leaving_key, session_mark, step_mark,
 from stoker.errors import ConfigError
 from stoker.host.core.failures import brief_failure
 from stoker.host.core.state import SessionState
+from stoker.host.shards import archiving
 from stoker.host.shards.contents import Contents
 from stoker.host.shards.frames import trimming
 from stoker.host.shards.shard import Shard
@@ -24,7 +26,7 @@ from stoker.host.storage import aside, chunks
 from stoker.host.storage.bills import bill_key
 from stoker.host.storage.blobs import ShardBlobs, size_of
 from stoker.host.storage.files import files_in, still_needed, warm_until
-from stoker.host.storage.history import History, weight
+from stoker.host.storage.history import History, Seal, weight
 from stoker.host.storage.log import (
     BACKGROUND_WRITE_BYTES,
     KEY_BYTES,
@@ -38,6 +40,7 @@ from stoker.host.storage.records import (
     LooseEnds,
     Record,
     Row,
+    Segment,
     aside_prefix,
     chunk_key,
     chunk_prefix,
@@ -69,6 +72,8 @@ NAMES_MAX = 1000
 """A session with more chunks and large records is always rewritten, so that its row stays small."""
 BATCH_BYTES, BATCH_SESSIONS = MIB, 32
 """How much is gathered for one write to the blob store."""
+COMPRESSION = 3
+"""About how many times smaller a chunk is than its records."""
 RUN_RECORDS, RUN_BYTES = 4000, 100_000
 """How many records are looked through at a time, and what that counts for, of a slice."""
 SESSION_BYTES, SWEPT_ROW_BYTES = 2000, 200
@@ -92,6 +97,13 @@ class _Chunk:
     spilled: tuple[str, ...] = ()
     inline: bytes = b""
     """In place of parts, if it is small enough for the ledger itself."""
+    merged: int = 0
+    """How many of the row's last tails it takes the place of."""
+    seal: Seal | None = None
+    segments: tuple[tuple[Segment, ...], tuple[Segment, ...]] = ((), ())
+    """With a seal: the row's new `old_events` and `old_traces`."""
+    segment_parts: list[str] = field(default_factory=list)
+    """All that were written for those, also the ones that were then merged."""
 
 
 def _needed(records: list[Record], history: History) -> list[Record]:
@@ -123,7 +135,7 @@ def _is_wasteful(history: History, row: Row | None, chunk: _Chunk, pressed: bool
     size, pieces = chunk.stored_bytes, 1 + tails + spilled / SPILLED_A_CHUNK
     scattered = not pressed and pieces >= max(CHUNKS_MAX, size / CHUNK_BYTES_MIN)
     crowded = tails + spilled + len(chunk.spilled) > NAMES_MAX
-    return scattered or crowded or size > (4 if pressed else 2) * history.size
+    return scattered or crowded or size > (4 if pressed else 2) * history.loaded_size
 
 
 def _if_any(loose_ends: LooseEnds) -> LooseEnds | None:
@@ -227,6 +239,7 @@ class Compactor:
         self._blobs.free(logged, log.applied)
         if row is not None:
             self._free(row)
+            self._blobs.free(row.segment_blobs())
             self._blobs.free(row.files, row.through)
 
     def bill(self) -> None:
@@ -259,7 +272,9 @@ class Compactor:
                 await breathe(SESSION_BYTES)
             await self._store_batch(can_wait=True)
         finally:
-            self._blobs.free(name for chunk in self._unstored for name in chunk.parts)
+            self._blobs.free(
+                name for chunk in self._unstored for name in chunk.parts + chunk.segment_parts
+            )
             self._unsent, self._unstored = {}, []
         self._blobs.trouble = ""  # What failed before may have been deleted since.
         self.bill()
@@ -305,9 +320,18 @@ class Compactor:
             records += needed
         chunk.stored_bytes = size
         is_new = history.size < CHUNK_BYTES_MIN and not (chunk.spilled or (row and row.blob_bytes))
-        if records and (is_new or _is_wasteful(history, row, chunk, pressed)):
-            chunk = _Chunk(session, log.applied, len(session.uncompacted), True, history.size)
+        seal, old_bytes = archiving.plan(history) if history.restart_count else (None, 0)
+        is_due = old_bytes and not pressed and archiving.is_due(history, old_bytes)
         self._unstored.append(chunk)
+        if records and (is_new or is_due or _is_wasteful(history, row, chunk, pressed)):
+            if seal and old_bytes > archiving.WORTH_BYTES:
+                read, write = self._shard.reader.records_in, partial(self._segment, chunk, breathe)
+                chunk.segments = await archiving.with_sealed(history, row, seal, read, write)
+                chunk.seal, history = seal, history.sealed(seal)
+            chunk.through, chunk.records = log.applied, len(session.uncompacted)
+            chunk.whole, chunk.stored_bytes, chunk.spilled = True, history.loaded_size, ()
+        elif records and row and len(row.tails) >= archiving.TAILS_MAX and not pressed:
+            records = await self._merged(chunk, row, records)
         for work, parts in chunks.pack(history if chunk.whole else records) if records else ():
             if chunk.whole and not (work or chunk.parts) and chunks.fits_inline(parts):
                 (chunk.inline,) = parts
@@ -318,6 +342,29 @@ class Compactor:
             if parts and sum(map(len, self._unsent.values())) >= BATCH_BYTES:
                 await self._send()
             await breathe(work)
+
+    async def _merged(self, chunk: _Chunk, row: Row, records: list[Record]) -> list[Record]:
+        """Return the records of its new tail, with those of the small tails before it."""
+        sizes, added = [*map(size_of, row.tails)], sum(map(weight, records)) // COMPRESSION
+        count = archiving.count_to_merge(
+            sizes, added, archiving.TAILS_MAX, archiving.TAIL_BYTES_MAX
+        )
+        tails = row.tails[len(sizes) - count :]
+        if (earlier := await archiving.read_to_merge(self._shard.reader.records_in, tails)) is None:
+            return records
+        chunk.merged = count
+        return earlier + records
+
+    async def _segment(
+        self, chunk: _Chunk, breathe: Breathe, records: list[Record]
+    ) -> tuple[str, ...]:
+        named: dict[str, bytes] = {}
+        for work, parts in chunks.pack(records):
+            named |= {self._blobs.name(chunk.session.uid, part): part for part in parts}
+            await breathe(work)
+        chunk.segment_parts += named
+        await self._blobs.put_chunks(named)
+        return tuple(named)
 
     async def _send(self, can_wait: bool = False) -> None:
         if unsent := self._unsent:
@@ -355,6 +402,15 @@ class Compactor:
         elif old is not None:
             row.chunks, row.packed_bytes, row.base = old.chunks, old.packed_bytes, old.base
             row.tails, row.spilled, row.blob_bytes = old.tails, old.spilled, old.blob_bytes
+            if chunk.merged:
+                row.tails, merged = (
+                    old.tails[: -chunk.merged],
+                    [*chain(*old.tails[-chunk.merged :])],
+                )
+                row.blob_bytes -= size_of(merged)
+                self._blobs.free(merged)
+        if history.restart_count:
+            self._store_segments(chunk, old, row)
         if chunk.inline:
             row.chunks, row.packed_bytes = ((seq, 1),), len(chunk.inline) + KEY_BYTES
             writes.append(Put(key, stored.encode(chunk.inline)))
@@ -366,6 +422,17 @@ class Compactor:
         row.blob_bytes += size_of((*chunk.parts, *chunk.spilled))
         self._replace_row(session.id, old, row, writes)
 
+    def _store_segments(self, chunk: _Chunk, old: Row | None, row: Row) -> None:
+        history = chunk.session.history
+        events, row.old_traces = (old.old_events, old.old_traces) if old else ((), ())
+        if chunk.seal is not None:
+            history.seal(chunk.seal)
+            events, row.old_traces = chunk.segments
+        row.old_events = tuple(each for each in events if each.through > history.events_dropped)
+        names, earlier = row.segment_blobs(), old.segment_blobs() if old else []
+        row.blob_bytes += size_of(names) - (0 if chunk.whole else size_of(earlier))
+        self._blobs.free(sorted({*earlier, *chunk.segment_parts} - {*names}))
+
     def _take_logged(self, session: SessionState, count: int, through: int) -> tuple[str, ...]:
         """Forget its first records that were in no chunk, and return the blobs that they name."""
         records = session.uncompacted[:count]
@@ -374,7 +441,7 @@ class Compactor:
         return named + spilled_in(self._shard.log.take_spills(session.id, through))
 
     def _free(self, row: Row) -> None:
-        """All but its files, which outlast a rewrite."""
+        """All but its segments and its files, which outlast a rewrite."""
         self._blobs.free(row.history_blobs())
         self._blobs.free(row.spilled, row.through)
 

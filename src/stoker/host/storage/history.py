@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import suppress
 from decimal import Decimal
-from itertools import chain
+from itertools import chain, takewhile
 from operator import attrgetter
 
 import msgspec
@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from stoker.host.storage import old_ids
 from stoker.host.storage.carried import NOTHING, Carried, decode_changes
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
@@ -54,6 +55,7 @@ RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
 MESSAGE_IDS_KEPT = 10_000
 """Dropping events forgets older ones, or they alone would fill a session in the end."""
+SEALED_RUN_BYTES = 256_000
 RESUMES_KEPT = 1000
 LONG_JOURNAL = 50_000
 """Emptying more entries would hold the event loop, so their memory waits for the next
@@ -170,6 +172,13 @@ class Loan(Struct, array_like=True, frozen=True, gc=False):
         return weight(self.saved) if self.saved else 0
 
 
+class Seal(Struct, frozen=True):
+    """How much of a history has been written to segments."""
+
+    events_through: int = 0
+    traces_before: float = 0.0
+
+
 class History(Struct):
     opened: Opened
     updated_at: float
@@ -202,7 +211,7 @@ class History(Struct):
     left: LooseEnds = NO_LOOSE_ENDS
     """What the runs that have ended have left."""
     events_dropped: int = 0
-    """How many came before `events`."""
+    """How many a client has dropped."""
     questions: dict[int, EventEmitted] = {}
     """The open ones, without their values, by the number of their event."""
     loans: dict[str, dict[int, Loan]] = {}
@@ -246,6 +255,13 @@ class History(Struct):
     """`EventEmitted.replaces`, by the event's number."""
     has_rested: bool = False
     """It has been at rest, in this run or an earlier one, so a bug parks it."""
+    moved_at_rest: bool = False
+    """It was at rest when it took its version, and has had no entry since."""
+    sealed_events: list[tuple[int, int]] = []
+    """For the events in segments that have not been dropped: the last number and the weight of each
+    run of them. They count in `size` until their whole run has been dropped."""
+    sealed_ids: tuple[bytes, bytes] = (b"", b"")
+    """Older `message_ids`, as `old_ids` packs them: those of messages, and those of answers."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -258,7 +274,75 @@ class History(Struct):
 
     @property
     def event_count(self) -> int:
-        return self.events_dropped + len(self.events)
+        return self.events_before + len(self.events)
+
+    @property
+    def events_before(self) -> int:
+        """How many came before `events`."""
+        return self.sealed_events[-1][0] if self.sealed_events else self.events_dropped
+
+    @property
+    def sealed_size(self) -> int:
+        ids = sum(map(len, self.sealed_ids)) // old_ids.ITEM_BYTES
+        return RECORD_BYTES * ids + sum(size for _, size in self.sealed_events)
+
+    @property
+    def loaded_size(self) -> int:
+        """The part of `size` that is in memory, and in a whole chunk."""
+        if not self.restart_count:  # Nothing of it is sealed.
+            return self.size
+        return self.size - self.sealed_size + sum(map(len, self.sealed_ids))
+
+    def events_up_to(self, number: int) -> list[tuple[float, bytes]]:
+        return self.events[: max(number - self.events_before, 0)]
+
+    def _take_events(self, through: int) -> list[int]:
+        """Forget the first of `events`, and return their sizes. No field is changed in place."""
+        taken, replaced = self.events_up_to(through), dict(self.replaced)
+        sizes = [
+            RECORD_BYTES + len(value) + len(replaced.pop(number, ""))
+            for number, (_, value) in enumerate(taken, self.events_before + 1)
+        ]
+        self.events, self.replaced = self.events[len(taken) :], replaced
+        return sizes
+
+    def traces_before(self, at: float) -> list[Traced]:
+        return [*takewhile(lambda each: each.at < at, self.traces)]
+
+    def find_id(self, id: str) -> tuple[bool, int | None]:
+        """Whether a message or an answer has had this id, and its digest if that is known."""
+        if id in self.message_ids:
+            return True, self.message_ids[id]
+        packed = self.sealed_ids[id.startswith(_ANSWER_MARK)]
+        digest = old_ids.find(packed, id) if packed else None
+        return digest is not None, digest
+
+    def sealed(self, seal: Seal) -> "History":
+        """A copy to store at once, which shares all that `seal` leaves alone."""
+        copy = replace(self)
+        copy.seal(seal)
+        return copy
+
+    def seal(self, seal: Seal) -> None:
+        """Forget what segments now hold, and pack the ids. It replaces each field that it changes.
+        Later records add up to the same with or without this."""
+        before, runs, size = self.events_before, [*self.sealed_events], 0
+        for count, each in enumerate(sizes := self._take_events(seal.events_through), 1):
+            if (size := size + each) >= SEALED_RUN_BYTES or count == len(sizes):
+                runs.append((before + count, size))
+                size = 0
+        self.sealed_events = runs
+        traces = self.traces_before(seal.traces_before)
+        self.traces, freed = self.traces[len(traces) :], sum(map(weight, traces))
+        self.size, self.traces_bytes = self.size - freed, self.traces_bytes - freed
+        rest, messages, answers = dict[str, int | None](), dict[str, int](), dict[str, int]()
+        for id, digest in self.message_ids.items():
+            if digest is None or digest >= 0:  # From before format 5, or a cancel's.
+                rest[id] = digest
+            else:
+                (answers if id.startswith(_ANSWER_MARK) else messages)[id] = digest
+        old, self.message_ids = self.sealed_ids, rest
+        self.sealed_ids = old[0] + old_ids.pack(messages), old[1] + old_ids.pack(answers)
 
     @property
     def loop_rules(self) -> int:
@@ -290,6 +374,7 @@ class History(Struct):
             trial = start.trial._replace(
                 entries=entries, is_replaced=is_replaced, recorded=recorded,
                 waited_at=self.waited_at if start.agent == ROOT else -1,
+                has_moved=start.trial.has_moved and start.agent == ROOT,
             )  # fmt: skip
             start = start._replace(trial=trial)
         if again := self.restarts.get(start.agent):
@@ -344,6 +429,7 @@ class History(Struct):
                 again = self.restarts[ROOT]
                 args_rules = again.args_rules or self.loop_rules
                 self.restarts[ROOT] = replace(again, loop_rules=loop_rules, args_rules=args_rules)
+                self.moved_at_rest |= self.at_rest
                 self.opened, self.at_rest = replace(self.opened, version=version), False
                 self.size -= sum(map(len, self.decided.pop(ROOT, {}).values()))
             case Finished():
@@ -370,7 +456,7 @@ class History(Struct):
                 self.opened = replace(self.opened, code=code)
                 self._read_old_rest(old_rested_at)
                 if is_accepted:
-                    self.waited_at, self.at_rest = -1, False
+                    self.waited_at, self.at_rest, self.moved_at_rest = -1, False, False
             case Stood(at, True):
                 woke_at = self.parks[-1][1] if self.parks else 0.0
                 is_in_vain = woke_at > max(self.updated_at, at - _RETRY_S_MAX)
@@ -435,7 +521,7 @@ class History(Struct):
             self._forget(child)
         # A cancellation outlives a restart, or the two could race and lose it.
         cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
-        self.restarts[agent], self.at_rest = record, False
+        self.restarts[agent], self.at_rest, self.moved_at_rest = record, False, False
         self.size += weight(record)
         if carried is not None:
             self.carried[agent] = carried
@@ -507,20 +593,27 @@ class History(Struct):
 
     def _drop_events(self, through: int) -> None:
         through = min(through, min(self.questions, default=through + 1) - 1)
-        count = max(through - self.events_dropped, 0)
-        self.size -= sum(RECORD_BYTES + len(value) for _, value in self.events[:count])
-        del self.events[:count]
-        for number in range(count):
-            self.size -= len(self.replaced.pop(self.events_dropped + number + 1, ""))
-        self.events_dropped += count
+        through = min(through, self.event_count)
+        self.size -= sum(self._take_events(through))
+        self.size -= sum(size for last, size in self.sealed_events if last <= through)
+        self.sealed_events = [run for run in self.sealed_events if run[0] > through]
+        self.events_dropped = max(self.events_dropped, through)
         for number in [number for number in self.asked if number <= self.events_dropped]:
             self.size -= len(self.asked.pop(number))
-        if len(self.message_ids) > MESSAGE_IDS_KEPT:
-            answers = [id for id in self.message_ids if id.startswith(_ANSWER_MARK)]
-            messages = [id for id in self.message_ids if not id.startswith(_ANSWER_MARK)]
-            for id in answers[:-MESSAGE_IDS_KEPT] + messages[:-MESSAGE_IDS_KEPT]:
-                del self.message_ids[id]
-                self.size -= RECORD_BYTES
+        sealed = sum(map(len, self.sealed_ids)) // old_ids.ITEM_BYTES
+        if len(self.message_ids) + sealed > MESSAGE_IDS_KEPT:
+            self.sealed_ids = self._forget_ids(are_answers=False), self._forget_ids(True)
+
+    def _forget_ids(self, are_answers: bool) -> bytes:
+        """Keep only the latest of one kind. Return the sealed ones among those."""
+        ids = [id for id in self.message_ids if id.startswith(_ANSWER_MARK) == are_answers]
+        for id in ids[:-MESSAGE_IDS_KEPT]:
+            del self.message_ids[id]
+            self.size -= RECORD_BYTES
+        packed, room = self.sealed_ids[are_answers], max(MESSAGE_IDS_KEPT - len(ids), 0)
+        surplus = max(len(packed) // old_ids.ITEM_BYTES - room, 0)
+        self.size -= RECORD_BYTES * surplus
+        return packed[surplus * old_ids.ITEM_BYTES :]
 
     def _end_park(self, at: float) -> None:
         if 0 < self.parked_at < at:
@@ -541,7 +634,7 @@ class History(Struct):
             journal = self.journals[entry.agent] = []
         journal.append(entry)
         self.size += weight(entry)
-        self.updated_at, self.at_rest = entry.at, False
+        self.updated_at, self.at_rest, self.moved_at_rest = entry.at, False, False
         if self.suspects:
             self.suspects.get(entry.agent, {}).pop(entry.index, None)
         if self.questions:

@@ -1,13 +1,15 @@
 """Fetching what a session's row and records name, from the ledger and its blob store."""
 
+import asyncio
 from functools import partial
 
 from msgspec import DecodeError
 
 from stoker.blobs.interface import BlobMissing
 from stoker.errors import ConfigError
-from stoker.host.storage.chunks import chunks_of
-from stoker.host.storage.records import Piece, Row
+from stoker.host.storage.chunks import chunks_of, records_in
+from stoker.host.storage.records import Piece, Record, Row
+from stoker.host.storage.slicing import drive
 from stoker.host.storage.stored import Stored
 from stoker.ledger.checksums import read_past_damage
 from stoker.ledger.interface import Items, Ledger
@@ -33,6 +35,11 @@ class SessionReader:
             except BlobMissing as error:
                 found.lacks = str(error)
         found.chunks = chunks
+
+    async def records_in(self, parts: tuple[str, ...]) -> list[Record]:
+        """Read one chunk of records. Raises `Unavailable`."""
+        work = records_in(await self._ledger.blobs.get([*parts]))
+        return await drive(work, lambda _: asyncio.sleep(0))
 
 
 def blobs_named(key: bytes, value: bytes) -> list[str] | None:

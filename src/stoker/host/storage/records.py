@@ -380,6 +380,17 @@ class Piece(Struct, array_like=True):
     """The blobs that its records name."""
 
 
+class Segment(Struct, array_like=True, gc=False, frozen=True):
+    """A chunk of a session's old events, or of its old timelines, that no waking reads."""
+
+    parts: tuple[str, ...]
+    through: float
+    """The number of its last event, or the time of its last `Traced`. Each event is an
+    `EventEmitted` whose `index` is its number."""
+    size: int
+    """The weight of its records."""
+
+
 class Row(Struct, array_like=True, gc=False):
     """Enough of a session to list it and to know when to load it."""
 
@@ -433,9 +444,16 @@ class Row(Struct, array_like=True, gc=False):
     labels: dict[str, str] | None = None
     keep: bool = False
     """As in `Opened`."""
+    old_events: tuple[Segment, ...] = ()
+    old_traces: tuple[Segment, ...] = ()
+    """Both are oldest first, and hold what `base` lacks. `blob_bytes` counts them."""
 
     def blob_names(self) -> list[str]:
-        return [*self.history_blobs(), *self.files]
+        segments = self.segment_blobs() if self.old_events or self.old_traces else ()
+        return [*self.history_blobs(), *segments, *self.files]
+
+    def segment_blobs(self) -> list[str]:
+        return [name for each in (*self.old_events, *self.old_traces) for name in each.parts]
 
     def history_blobs(self) -> list[str]:
         return list(chain(self.base, *self.tails, self.spilled))

@@ -83,19 +83,19 @@ def encode(value: History | list[Record]) -> Iterator[bytes]:
     """A history is encoded as it is now, although records are applied to it meanwhile."""
     if not isinstance(value, History):
         return _array(value, weight)
-    if value.size <= packing.SLICE_BYTES:
+    if value.loaded_size <= packing.SLICE_BYTES:
         return iter([packing.encode(value)])
     fields = {name: copy(field) for name, field in asdict(value).items()}
     fields["journals"] = {agent: journal[:] for agent, journal in value.journals.items()}
     for name in "loans", "decided", "suspects":
         fields[name] = {agent: dict(each) for agent, each in fields[name].items()}
-    return _history_fields(fields)
+    return _history_fields(fields, value.sealed_size)
 
 
-def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
-    """A later record can empty an entry that has yet to be encoded, so `size` is counted anew."""
+def _history_fields(fields: dict[str, Any], size: int) -> Iterator[bytes]:
+    """A later record can empty an entry that has yet to be encoded, so its size is counted anew,
+    from the `size` of what is sealed."""
     yield _MAP + len(fields).to_bytes(4)
-    size = 0
     journals, restarts = fields.pop("journals"), fields.pop("restarts")
     yield packing.encode("journals") + _MAP + len(journals).to_bytes(4)
     for agent, journal in journals.items():
@@ -126,6 +126,7 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
     ends_size = sum(weight(record) for record in (fields["opened"], fields["finished"]) if record)
     ends_size += sum(loan.size for loans in fields["loans"].values() for loan in loans.values())
     ends_size += fields["traces_bytes"] + sum(map(len, fields["asked"].values()))
+    ends_size += sum(map(len, fields["replaced"].values()))
     ends_size += sum(len(each) for steps in fields["decided"].values() for each in steps.values())
     yield from _members(fields | {"size": size + ends_size}, ends_size)
 

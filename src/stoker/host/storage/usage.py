@@ -171,6 +171,7 @@ class UsageMeter:
     def _add_row(self, row: Row | None, sign: int) -> None:
         if row is not None:
             names = len(row.base) + len(row.tails) + len(row.spilled) + len(row.files)
+            names += len(row.old_events) + len(row.old_traces)
             self._rows.add(row.tenant, sign * (ROW_BYTES + NAME_BYTES * names + packed_bytes(row)))
             self._blobs.add(row.tenant, sign * (row.blob_bytes + size_of(row.files)))
 
