@@ -2,7 +2,9 @@
 
 Both stand before the same stand-ins, on the same cores, in turn. Stoker's CPU is that of a whole
 replicated cluster, idle work included. Chats are source code, go to the two hosts in turn with no
-ids, and end after eight calls, so one request in eight is cold. Every answer is checked.
+ids, and end after eight calls, so one request in eight is cold. In the `known` cases they end after
+200, so nearly every request begins with one that its host has read. `smg` always gets chat
+completions. Every answer is checked.
 """
 
 import argparse
@@ -31,7 +33,12 @@ from stoker.standins.server import FleetSpec, Served
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Conversation, instruction
 
-MODEL, SERVERS, SLOTS, CALLS_A_CHAT = "standin", 8, 256, 8
+MODEL, SERVERS, SLOTS = "standin", 8, 256
+APIS = {
+    "chat/completions": (b"messages", lambda reply: reply["choices"][0]["message"]["content"]),
+    "messages": (b"messages", lambda reply: reply["content"][0]["text"]),
+    "responses": (b"input", lambda reply: reply["output"][0]["content"][0]["text"]),
+}
 SOURCE = "".join(
     path.read_text(errors="ignore") for path in sorted(Path(os.__file__).parent.glob("*.py"))
 ).replace("<<", "")
@@ -45,6 +52,8 @@ class Case(NamedTuple):
     kilobytes: int
     clients: int
     stream: bool = False
+    calls: int = 8
+    api: str = "chat/completions"
 
 
 CASES = {
@@ -54,6 +63,10 @@ CASES = {
     "80KB-32": Case(80, 32),
     "2MB-1": Case(2000, 1),
     "2MB-8": Case(2000, 8),
+    "known-1": Case(2000, 1, calls=200),
+    "known-8": Case(2000, 8, calls=200),
+    "known-messages": Case(2000, 8, calls=200, api="messages"),
+    "known-responses": Case(2000, 8, calls=200, api="responses"),
     "streams-1": Case(2, 1, stream=True),
     "streams-200": Case(2, 200, stream=True),
     "streams-1000": Case(2, 1000, stream=True),
@@ -80,16 +93,17 @@ class Target(NamedTuple):
                 os.sched_setaffinity(thread.id, cores)
 
 
-async def ask(http, url, messages, stream):
+async def ask(http, url, messages, case):
     """The answer, and the seconds until its first text."""
+    (name, text_of), stream = APIS[case.api], case.stream
     fields = msgspec.json.encode({"model": MODEL, "stream": stream})
-    body = b'%b,"messages":[%b]}' % (fields[:-1], b",".join(messages))
+    body = b'%b,"%b":[%b]}' % (fields[:-1], name, b",".join(messages))
     began = time.perf_counter()
-    async with http.post(f"{url}/v1/chat/completions", data=body, raise_for_status=True) as got:
+    async with http.post(f"{url}/v1/{case.api}", data=body, raise_for_status=True) as got:
         data = await (got.content.readuntil(b'"content":"') if stream else got.read())
         took_s = time.perf_counter() - began
         if not stream:
-            return msgspec.json.decode(data)["choices"][0]["message"]["content"], took_s
+            return text_of(msgspec.json.decode(data)), took_s
         lines = (data + await got.content.read()).splitlines()
     chunks = [msgspec.json.decode(line[6:]) for line in lines if line.startswith(b"data: {")]
     deltas = [choice["delta"] for chunk in chunks for choice in chunk["choices"]]
@@ -109,11 +123,11 @@ async def talk(http, urls, case, rng, until_s, times):
     while reference.size < 1000 * (case.kilobytes - 3):
         say("user", rng.randrange(8000))
         say("assistant", rng.randrange(1, 600))
-    for call in range(CALLS_A_CHAT):
+    for call in range(case.calls):
         if time.monotonic() < until_s:
             wanted = rng.randrange(100, 500) if case.stream else 24
             say("user", 100, instruction(wanted))
-            answer, took_s = await ask(http, urls[call % len(urls)], messages, case.stream)
+            answer, took_s = await ask(http, urls[call % len(urls)], messages, case)
             assert answer == reference.reply(wanted)
             messages.append(msgspec.json.encode({"role": "assistant", "content": answer}))
             times.append(1000 * took_s)
@@ -199,8 +213,11 @@ async def run(options, names, spec):
         idle = (targets["stoker"].cpu_s() - before).total() / options.seconds
         print(f"the idle cluster takes {idle:.2f} cores")
         for name in names * options.repeats:
-            for label, target in targets.items():
-                figures = await measure(http, target, CASES[name], options.seconds)
+            for label, target in ((it, targets[it]) for it in options.targets):
+                case = CASES[name]
+                if label != "stoker":
+                    case = case._replace(api="chat/completions")
+                figures = await measure(http, target, case, options.seconds)
                 print(f"{name:12}{label:7}{figures}", flush=True)
 
 
@@ -209,6 +226,8 @@ def main():
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--seconds", type=float, default=6)
     parser.add_argument("--repeats", type=int, default=1)
+    targets = ["direct", "smg", "stoker"]
+    parser.add_argument("--targets", nargs="+", choices=targets, default=targets)
     usable = sorted(os.sched_getaffinity(0))
     parser.add_argument("--cores", type=int, nargs="+", default=usable[-4:])
     options = parser.parse_args()

@@ -11,10 +11,11 @@ from xxhash import xxh3_64_hexdigest
 from stoker.api.checks import NESTING_MAX, check_unambiguous, decode_body, too_deep, too_large
 from stoker.errors import BadRequest, TooLarge
 from stoker.gateway.apis import APIS
-from stoker.gateway.apis.reading import Json, read_fields
+from stoker.gateway.apis.reading import LANDMARKS, Json, Landmarks, read_fields
 from stoker.gateway.fields import PASSED_ON_BY_0_3, options_of, session_in
 from stoker.gateway.media import check_parts
 from stoker.gateway.orders import chain, digest_of
+from stoker.gateway.outlines import Outline, Stub, cuts_in
 from stoker.limits import VALUE_BYTES_MAX
 
 MESSAGES_MAX = 50_000
@@ -54,6 +55,7 @@ class ChatRequest(Struct):
     """The JSON of what the API's writer must know."""
     fingerprint: str
     """Empty unless the request has an idempotency key."""
+    outline: Outline | None = None
 
     @property
     def size(self) -> int:
@@ -70,33 +72,43 @@ def read_request(
     keyed: bool = False,
     shared: bool = False,
     urls: bool = False,
+    stub: Stub | None = None,
 ) -> ChatRequest:
     """`shared`: the cluster has several tenants. `urls`: media may be named by address."""
-    fields = _decode(body)
+    fields, containers = _decode(body)
     session, notes = session_in(fields), APIS[path].translate(fields)
     known, options = read_fields(fields, _Known), options_of(fields)
     if len(known.messages) > MESSAGES_MAX:
         raise TooLarge(f"the request is over the limit of {MESSAGES_MAX:,} messages")
-    replies, turn_from = _check_messages(known.messages, shared, urls)
+    replies, users = _check_messages(known.messages, shared, urls)
+    marks = notes.pop(LANDMARKS, None)
     fingerprint = _fingerprint(known, options) if keyed else ""
     if not known.tools:  # Some clients send an empty list, and some servers refuse one.
         options.pop("tools", None)
     chat = ChatRequest(
         known.model, bool(known.stream), known.timeout, _encode(options),
-        list(map(_encode, known.messages)), replies, turn_from, session, _encode(notes),
-        fingerprint,
+        list(map(_encode, known.messages)), replies, users[-1] if users else 0, session,
+        _encode(notes), fingerprint,
     )  # fmt: skip
     if chat.size > VALUE_BYTES_MAX:
         raise too_large(_WHAT)
+    if stub and stub.list_name:
+        # With no translation, each item is a message.
+        marks = marks or Landmarks([(n + 1, n + 1) for n in replies if n + 1 < len(chat.messages)])
+        stub_end, cuts = cuts_in(body, stub, marks, chat.messages)
+        chat.outline = Outline(marks.joined, stub_end, cuts, users, containers)
     return chat
 
 
-def _decode(body: bytes) -> Json:
+def _decode(body: bytes) -> tuple[Json, int]:
+    """Also returns the number of its lists and objects."""
     if _has_too_many_containers(body) and _has_too_many_containers(_STRING.sub(b"", body)):
         raise TooLarge(f"{_WHAT} has over {CONTAINERS_MAX:,} lists and objects")
     fields = decode_body(body, Json)
     level: list[Any] = [fields]
+    containers = 0
     for _ in range(NESTING_MAX):
+        containers += len(level)
         level = [
             value
             for container in level
@@ -110,27 +122,27 @@ def _decode(body: bytes) -> Json:
     plain = _encode(fields)
     if plain != body and plain.count(b":") != body.count(b":"):  # A key may be there twice.
         check_unambiguous(_WHAT, body)
-    return fields
+    return fields, containers
 
 
 def _has_too_many_containers(json: bytes) -> bool:
     return len(json) > 2 * CONTAINERS_MAX and json.count(b"[") + json.count(b"{") > CONTAINERS_MAX
 
 
-def _check_messages(messages: list[Any], shared: bool, urls: bool) -> tuple[list[int], int]:
-    """Returns the positions of the replies, and that of the user's last message."""
-    replies, turn_from = [], 0
+def _check_messages(messages: list[Any], shared: bool, urls: bool) -> tuple[list[int], list[int]]:
+    """Returns the positions of the replies, and those of the user's messages."""
+    replies, users = [], []
     for number, message in enumerate(messages):
         role = message.get("role") if type(message) is dict else None
         if role == "assistant":
             replies.append(number)
         elif role == "user":
-            turn_from = number
+            users.append(number)
         elif role not in _ROLES:
             raise BadRequest(f"the role of messages[{number}] must be one of {', '.join(_ROLES)}")
         if (content := message.get("content")) and type(content) is not str:
             check_parts(f"messages[{number}]", content, shared, urls)
-    return replies, turn_from
+    return replies, users
 
 
 def _fingerprint(known: _Known, options: Json) -> str:

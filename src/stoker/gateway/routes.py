@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import time
+from collections.abc import Awaitable
 from functools import partial
 from typing import cast
 
@@ -19,6 +20,8 @@ from stoker.gateway.apis.writing import ReplyWriter, status_of
 from stoker.gateway.bodies import ChatRequest, read_request
 from stoker.gateway.ids import ClientIdentity, GuardedSessions
 from stoker.gateway.orders import Answered, Failed, timed_out
+from stoker.gateway.outlines import Stub
+from stoker.gateway.prefixes import KnownPrefixes
 from stoker.gateway.relay import RelayOutcome, RequestRelay
 from stoker.gateway.streams import ReplyStream
 from stoker.protocol.direct import DirectCall, DirectCalls, Listener
@@ -64,13 +67,15 @@ def error_response(writer: ReplyWriter, failure: Failed) -> web.Response:
 class _Gateway:
     def __init__(self, ctx: NodeContext, sessions: Sessions, direct: DirectCalls) -> None:
         self._direct = direct
-        self._tenants = ctx.tenants
+        self._tenants, self._counters = ctx.tenants, ctx.counters
+        self._prefixes = KnownPrefixes()
         self._urls = ctx.cluster.allow_media_urls
         self._relay = RequestRelay(
             sessions, ctx.cluster.speed, ctx.cluster.shards, ctx.tenants, ctx.earlier_ids
         )
 
     async def close(self, _: web.Application) -> None:
+        self._prefixes.close()
         await self._relay.close()
 
     async def models(self, request: web.Request) -> web.StreamResponse:
@@ -87,12 +92,23 @@ class _Gateway:
             raise NotFound(f"there is no model {name[:80]!r}; there is {pools}")
 
     async def chat(self, request: web.Request) -> web.StreamResponse:
-        key, path = request.headers.get("Idempotency-Key", ""), request.path
-        settings = path, bool(key), len(self._tenants) > 1, self._urls
-        chat = await parse(request, read_request, await read_body(request), *settings)
+        key = request.headers.get("Idempotency-Key", "")
+        chat = await self._read(request, bool(key))
         self._check_model(chat.pool)
         with self._direct.serving():
             return await self._answer(request, key, chat)
+
+    async def _read(self, request: web.Request, keyed: bool) -> ChatRequest:
+        def read(json: bytes, stub: Stub | None) -> Awaitable[ChatRequest]:
+            return parse(request, read_request, json, request.path, keyed, shared, self._urls, stub)
+
+        body, api, shared = await read_body(request), APIS[request.path], len(self._tenants) > 1
+        if keyed or not api.list_name:  # A key's fingerprint is made of every decoded message.
+            return await read(body, None)
+        tenant, rules = request[CALLER].tenant, f"{api.family} {shared}"
+        chat, was_known = await self._prefixes.read(tenant, rules, api.list_name, body, read)
+        self._counters["gateway_prefixes_known"] += was_known
+        return chat
 
     async def _answer(
         self, request: web.Request, key: str, chat: ChatRequest

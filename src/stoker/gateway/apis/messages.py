@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from stoker.errors import BadRequest
 from stoker.gateway.apis.reading import (
+    LANDMARKS,
     ChatBuilder,
     Json,
     Seal,
@@ -217,6 +218,9 @@ def translate(fields: Json) -> Json:
     tools, messages = _tools_on_offer(request), request.messages
     last_asked = max((n for n, it in enumerate(messages) if it.role == "user"), default=0)
     for number, message in enumerate(messages):
+        chat.begin_item(number, message.role == "system", may_cut=message.role == "user")
+        if _tool_changes(message):
+            chat.landmarks.settings.append(number)
         if number >= last_asked or message.clear_at != "next_user_message":
             _add(chat, message)
     output = request.output_config or _Output()
@@ -237,7 +241,8 @@ def translate(fields: Json) -> Json:
         request.messages[-1].role == "assistant"
     ):
         fields.update(continue_final_message=True, add_generation_prompt=False, echo=False)
-    return prewarm(fields) if type(limit := fields.get("max_tokens")) is int and not limit else {}
+    prewarms = type(limit := fields.get("max_tokens")) is int and not limit
+    return (prewarm(fields) if prewarms else {}) | {LANDMARKS: chat.landmarks}
 
 
 def translate_count(fields: Json) -> Json:
@@ -256,11 +261,15 @@ def _without_billing(system: list[Json]) -> list[Json]:
     return kept
 
 
+def _tool_changes(message: _InputMessage) -> list[_ToolAddition | _ToolRemoval]:
+    if message.role != "system" or isinstance(message.content, str):
+        return []
+    return [block for block in message.content if isinstance(block, _ToolAddition | _ToolRemoval)]
+
+
 def _tools_on_offer(request: _MessagesRequest) -> list[_MessagesTool]:
     """Return the request's tools, after the changes that its system messages make."""
-    blocks = (it.content for it in request.messages if it.role == "system")
-    lists = (content for content in blocks if isinstance(content, list))
-    changes = [it for each in lists for it in each if isinstance(it, _ToolAddition | _ToolRemoval)]
+    changes = [change for message in request.messages for change in _tool_changes(message)]
     if not changes:
         return request.tools or []
     offered = (known := {tool.name: tool for tool in request.tools or ()}).copy()

@@ -1,6 +1,7 @@
 """What the translations into chat messages have in common."""
 
 from base64 import b64decode, b64encode
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import msgspec
@@ -143,6 +144,25 @@ class Seal(Struct, omit_defaults=True):
         return _SEALED + b64encode(msgspec.json.encode(self)).decode()
 
 
+@dataclass(slots=True)
+class Landmarks:
+    """What a translation notes about the items of its request's list, for `gateway.outlines`."""
+
+    reply_ends: list[tuple[int, int]] = field(default_factory=list)
+    """Each is a number of items that end with a reply, and the number of messages that they make.
+    They make the same messages in any request in which that reply is noted too."""
+    opening: list[int] = field(default_factory=list)
+    """The items that are joined into the first message."""
+    joined: int = 0
+    """1 if there is such a message."""
+    settings: list[int] = field(default_factory=list)
+    """The items that change the tools or another option."""
+
+
+LANDMARKS = "landmarks"
+"""Their key among a translation's notes."""
+
+
 class ChatBuilder:
     """Makes chat messages of items that come one by one. A longer list of items gives a longer
     list of the same messages, so that a chat goes on matching its cache."""
@@ -153,6 +173,19 @@ class ChatBuilder:
         self._seals: list[Seal] = []
         self._media: list[Json] = []
         self._interjection: Json | None = None
+        self.landmarks = Landmarks()
+
+    def begin_item(self, number: int, is_system: bool, may_cut: bool) -> None:
+        """`may_cut`: no later item can change what the earlier ones have made."""
+        if is_system and [m["role"] for m in self._messages[:2]] in ([], ["system"]):
+            self.landmarks.opening.append(number)
+        if may_cut and self._reply is not None:
+            self._unmark_reply()
+            self.landmarks.reply_ends.append((number, len(self._messages)))
+
+    def _unmark_reply(self) -> None:
+        if (ends := self.landmarks.reply_ends) and ends[-1][1] == len(self._messages):
+            ends.pop()
 
     def say(self, role: str, parts: list[Json]) -> None:
         if role == "assistant":
@@ -187,10 +220,10 @@ class ChatBuilder:
             self.check_readable(opaque)
         if text:
             reply = self._open_reply()
-            field = next((seal.field for seal in seals if seal.field), REASONING_FIELDS[0])
-            if field not in REASONING_FIELDS:
+            name = next((seal.field for seal in seals if seal.field), REASONING_FIELDS[0])
+            if name not in REASONING_FIELDS:
                 raise BadRequest("the signature of earlier reasoning has been altered")
-            reply.setdefault(field, []).append(text)
+            reply.setdefault(name, []).append(text)
         if seals:
             self._open_reply()
             self._seals += seals
@@ -208,6 +241,7 @@ class ChatBuilder:
 
     def finish(self) -> list[Json]:
         self._close()
+        self.landmarks.joined = int([m["role"] for m in self._messages[:1]] == ["system"])
         for message in self._messages:
             parts = message["content"]
             if all(type(part) is dict and part.keys() == {"type", "text"} for part in parts):
@@ -219,13 +253,15 @@ class ChatBuilder:
             self._close()
             self._reply = {"role": "assistant", "content": []}
             self._messages.append(self._reply)
+        else:
+            self._unmark_reply()  # It goes on.
         return self._reply
 
     def _close_reply(self) -> None:
         if (reply := self._reply) is None:
             return
-        for field in reply.keys() & REASONING_FIELDS:
-            reply[field] = "".join(reply[field])
+        for name in reply.keys() & REASONING_FIELDS:
+            reply[name] = "".join(reply[name])
         calls = {call["id"]: call for call in reply.get("tool_calls", ())}
         reply["content"][:0] = [part for seal in self._seals for part in seal.parts]
         for seal in self._seals:

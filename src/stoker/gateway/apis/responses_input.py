@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stoker.errors import BadRequest
 from stoker.gateway.apis.reading import (
+    LANDMARKS,
     ChatBuilder,
     Json,
     Seal,
@@ -239,8 +240,9 @@ def translate(fields: Json) -> Json:
         elif isinstance(item, _Trigger) and item is not items[-1]:
             raise BadRequest("a `compaction_trigger` must be the last item of `input`")
     tools, choice = _choose(offered, request.tool_choice)
+    chat = _chat_of(request.instructions, items, reasoning.context == "current_turn")
     fields |= given(
-        messages=_messages(request.instructions, items, reasoning.context == "current_turn"),
+        messages=chat.finish(),
         tools=[_function(name, tool) for name, tool in tools.items()],
         tool_choice=choice if tools or choice not in ("auto", "none") else None,
         parallel_tool_calls=request.parallel_tool_calls if tools else None,
@@ -250,7 +252,7 @@ def translate(fields: Json) -> Json:
         verbosity=style.verbosity,
     )
     names = {name: (tool.type, tool.name, tool.namespace) for name, tool in tools.items()}
-    notes: Json = {"echo": echo, "tools": names}
+    notes: Json = {"echo": echo, "tools": names, LANDMARKS: chat.landmarks}
     if items and isinstance(items[-1], _Trigger):
         # The tools stay on offer, since they are part of the prompt that the engine has cached.
         fields.pop("response_format", None)
@@ -293,7 +295,7 @@ def translate_count(fields: Json) -> Json:
     return notes
 
 
-def _messages(instructions: str | None, items: list[_Item], forgets_reasoning: bool) -> list[Json]:
+def _chat_of(instructions: str | None, items: list[_Item], forgets_reasoning: bool) -> ChatBuilder:
     chat = ChatBuilder()
     if instructions:
         chat.say("system", _parts(instructions))
@@ -304,6 +306,10 @@ def _messages(instructions: str | None, items: list[_Item], forgets_reasoning: b
     reasons_from = max(turns, default=0) if forgets_reasoning else 0
     for number, item in enumerate(items):
         is_said = isinstance(item, _MessageItem) and item.role != "assistant"
+        is_system = isinstance(item, _MessageItem) and item.role in ("system", "developer")
+        chat.begin_item(number, is_system, may_cut=not forgets_reasoning)
+        if isinstance(item, _MoreTools | _SearchResult | _Update):
+            chat.landmarks.settings.append(number)
         if (number < compacted and not is_said) or isinstance(item, _MoreTools | _Update):
             continue
         if isinstance(item, _Compaction):
@@ -327,7 +333,7 @@ def _messages(instructions: str | None, items: list[_Item], forgets_reasoning: b
             thoughts = [thought.text for thought in item.content or item.summary or ()]
             in_id = (item.id or "").partition(SEAL_IN_ID)[2]
             chat.reason("".join(thoughts), item.encrypted_content or in_id)
-    return chat.finish()
+    return chat
 
 
 def _summary_in(item: _Compaction) -> str:

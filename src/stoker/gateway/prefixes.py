@@ -1,0 +1,232 @@
+"""Remembers the chats that a host has read, so that it reads only what each request adds.
+
+A client sends its whole chat with every request. The host hashes the request's list of messages,
+and if that begins with messages that it has read, it cuts them out and puts a stub in their place.
+The shorter request is then checked and translated like any other, and the remembered messages take
+the stub's place in the result. If anything about that is in doubt, the request is read whole.
+See journal/gateway-large-requests.md.
+"""
+
+import asyncio
+import hmac
+import re
+import secrets
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import cache
+from itertools import islice
+from random import Random
+
+from stoker.errors import StokerError
+from stoker.gateway.bodies import CONTAINERS_MAX, MESSAGES_MAX, ChatRequest
+from stoker.gateway.outlines import Cut, Stub
+from stoker.limits import MIB, VALUE_BYTES_MAX
+
+BLOCK_BYTES = 32 << 10
+"""A chat is found by the digest of its whole blocks, so a shorter one is not remembered."""
+KEPT_BYTES_MAX = 256 * MIB
+"""For all tenants. Past this, the tenant that has most loses some of its chats."""
+IDLE_S = 600.0
+_TRIED_MAX = 8
+"""Chats that differ only within their last block each cost a hash of that block."""
+_BLOCKS_AT_ONCE = 32
+"""Other requests get a turn after so many."""
+_MESSAGE_BYTES, _CHAT_BYTES = 80, 2000
+"""What each takes in memory, beside its text."""
+
+Reader = Callable[[bytes, Stub], Awaitable[ChatRequest]]
+
+
+@dataclass(slots=True, eq=False)
+class _Chat:
+    """What came of one request's list, without any opening system message that it joined."""
+
+    messages: list[bytes]
+    replies: list[int]
+    users: list[int]
+    """The positions of the assistant's messages, and of the user's."""
+    containers: int
+    """No fewer than the lists and objects in the client's JSON of it."""
+    read_s: float
+    size: int = 0
+    prefixes: list["_Prefix"] = field(default_factory=list)
+
+
+@dataclass(slots=True, eq=False)
+class _Prefix:
+    """The client's JSON of a chat, from its first item to the end of one of its last replies."""
+
+    chat: _Chat
+    cut: Cut
+    blocks_digest: bytes
+    digest: bytes
+
+
+@dataclass(slots=True, eq=False)
+class _TenantChats:
+    chats: dict[_Chat, None] = field(default_factory=dict)
+    """The oldest first."""
+    by_blocks: dict[bytes, dict[_Prefix, None]] = field(default_factory=dict)
+    size: int = 0
+
+
+class _Digests:
+    """Of every prefix of a text, for the price of hashing it once."""
+
+    def __init__(self, text: memoryview, seeded: hmac.HMAC) -> None:
+        self._text = text
+        self._states = [seeded]
+        self.of_blocks = [b""]
+        """That of the first N blocks."""
+
+    async def compute(self) -> None:
+        for end in range(BLOCK_BYTES, len(self._text) + 1, BLOCK_BYTES):
+            (state := self._states[-1].copy()).update(self._text[end - BLOCK_BYTES : end])
+            self._states.append(state)
+            self.of_blocks.append(state.digest())
+            if not len(self._states) % _BLOCKS_AT_ONCE:
+                await asyncio.sleep(0)
+
+    def of_first(self, size: int) -> bytes:
+        blocks = size // BLOCK_BYTES
+        (state := self._states[blocks].copy()).update(self._text[blocks * BLOCK_BYTES : size])
+        return state.digest()
+
+
+@cache
+def _opening_of(list_name: str) -> re.Pattern[bytes]:
+    """It may match a field of that name deeper in the request. The stub is then not found."""
+    return re.compile(rb'"%b"[ \t\r\n]*+:[ \t\r\n]*+\[[ \t\r\n]*+' % list_name.encode())
+
+
+class KnownPrefixes:
+    """Tenants share nothing here, so the time that a request takes tells nothing of another's."""
+
+    def __init__(self) -> None:
+        self._key = secrets.token_bytes(32)
+        self._tenants: dict[str, _TenantChats] = {}
+        self._rng = Random()
+        self._sweep: asyncio.TimerHandle | None = None
+        self.size = 0
+
+    def close(self) -> None:
+        if self._sweep:
+            self._sweep.cancel()
+
+    async def read(
+        self, tenant: str, rules: str, list_name: str, body: bytes, read: Reader
+    ) -> tuple[ChatRequest, bool]:
+        """Return what `read` would make of the whole body, and whether a prefix of it was known.
+        `rules` names all else that decides how the items of the list are read."""
+        if len(body) < BLOCK_BYTES or not (opening := _opening_of(list_name).search(body)):
+            return await read(body, Stub()), False
+        start, seed = opening.end(), f"{tenant}\0{rules}\0".encode()
+        digests = _Digests(memoryview(body)[start:], hmac.new(self._key, seed, "sha256"))
+        await digests.compute()
+        if known := self._longest(tenant, digests):
+            stub = Stub(list_name, start, secrets.token_hex(16))
+            json = stub.json(known.cut)
+            with suppress(StokerError):  # The whole request's error names the right message.
+                request = await read(body[:start] + json + body[start + known.cut.size :], stub)
+                if _fill_in(request, known, len(json)):
+                    self._forget(tenant, known.chat)
+                    self._remember(tenant, request, digests)
+                    return request, True
+        request = await read(body, Stub(list_name, start))
+        self._remember(tenant, request, digests)
+        return request, False
+
+    def _longest(self, tenant: str, digests: _Digests) -> _Prefix | None:
+        if (own := self._tenants.get(tenant)) is None:
+            return None
+        found = (own.by_blocks.get(digest, {}) for digest in reversed(digests.of_blocks))
+        newest_first = (prefix for prefixes in found for prefix in reversed(prefixes))
+        tried = islice(newest_first, _TRIED_MAX)
+        return next((it for it in tried if digests.of_first(it.cut.size) == it.digest), None)
+
+    def _remember(self, tenant: str, request: ChatRequest, digests: _Digests) -> None:
+        outline, request.outline = request.outline, None
+        if not (outline and (cuts := [it for it in outline.cuts if it.size >= BLOCK_BYTES])):
+            return
+        first, now = outline.opening, asyncio.get_running_loop().time()
+        chat = _Chat(
+            request.messages[first : first + cuts[-1].count],
+            [at - first for at in request.replies],
+            [at - first for at in outline.users],
+            outline.containers,
+            now,
+        )
+        own = self._tenants.setdefault(tenant, _TenantChats())
+        for cut in cuts:
+            blocks_digest = digests.of_blocks[cut.size // BLOCK_BYTES]
+            chat.prefixes.append(
+                it := _Prefix(chat, cut, blocks_digest, digests.of_first(cut.size))
+            )
+            own.by_blocks.setdefault(blocks_digest, {})[it] = None
+        texts = sum(map(len, chat.messages)) + sum(
+            len(it.opening) + len(it.settings) for it in cuts
+        )
+        chat.size = _CHAT_BYTES + _MESSAGE_BYTES * len(request.messages) + texts
+        own.chats[chat] = None
+        own.size += chat.size
+        self.size += chat.size
+        while self.size > KEPT_BYTES_MAX:
+            # Clients take turns, so the oldest chat is often the next. Evicting that would leave
+            # no hit at all once there were a few too many.
+            name = max(self._tenants, key=lambda name: self._tenants[name].size)
+            self._forget(name, self._rng.choice([*self._tenants[name].chats]))
+        self._sweep_later()
+
+    def _sweep_later(self) -> None:
+        if self._tenants and not self._sweep:
+            self._sweep = asyncio.get_running_loop().call_later(IDLE_S / 10, self._forget_idle)
+
+    def _forget_idle(self) -> None:
+        too_old_s = asyncio.get_running_loop().time() - IDLE_S
+        for name, own in list(self._tenants.items()):
+            for chat in [each for each in own.chats if each.read_s < too_old_s]:
+                self._forget(name, chat)
+        self._sweep = None
+        self._sweep_later()
+
+    def _forget(self, tenant: str, chat: _Chat) -> None:
+        if (own := self._tenants.get(tenant)) is None or chat not in own.chats:
+            return
+        del own.chats[chat]
+        own.size -= chat.size
+        self.size -= chat.size
+        while chat.prefixes:  # This also ends their cycle with the chat.
+            prefix = chat.prefixes.pop()
+            del (alike := own.by_blocks[prefix.blocks_digest])[prefix]
+            if not alike:
+                del own.by_blocks[prefix.blocks_digest]
+        if not own.chats:
+            del self._tenants[tenant]
+
+
+def _fill_in(request: ChatRequest, known: _Prefix, stub_bytes: int) -> bool:
+    """Put the known messages in the stub's place. False: the request must be read whole."""
+    if not ((outline := request.outline) and outline.stub_end):
+        return False
+    chat, count, first, end = known.chat, known.cut.count, outline.opening, outline.stub_end
+    moved = first + count - end
+
+    def positions(before: list[int], after: list[int]) -> list[int]:
+        return [at + first for at in before if at < count] + [
+            at + moved for at in after if at >= end
+        ]
+
+    request.messages[first:end] = chat.messages[:count]
+    request.replies = positions(chat.replies, request.replies)
+    outline.users = positions(chat.users, outline.users)
+    request.turn_from = outline.users[-1] if outline.users else 0
+    outline.containers += chat.containers
+    for cut in outline.cuts:
+        cut.size += known.cut.size - stub_bytes
+        cut.count += moved
+    return (
+        len(request.messages) <= MESSAGES_MAX
+        and outline.containers <= CONTAINERS_MAX
+        and request.size <= VALUE_BYTES_MAX
+    )
