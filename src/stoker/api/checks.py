@@ -25,6 +25,7 @@ ESCAPE_BYTES, ITEM_BYTES = 8, 256
 PARSED_CONTAINERS_MAX = 1_000_000
 """A value with more is checked without being built, which could take 600 MB."""
 
+_WEIGHED_BYTES = 1 << 16
 _PLAIN_BYTES = bytes(set(range(256)) - set(b",[{\\"))
 _NAME = re.compile(NAME_PATTERN)
 _STRING = rb'"[^"\\]*+(?:\\.[^"\\]*+)*+"'
@@ -90,10 +91,14 @@ def too_large(what: str) -> TooLarge:
 def is_quick_to_parse(json: bytes) -> bool:
     if len(json) > QUICK_BYTES_MAX:
         return False
-    marks = json.translate(None, _PLAIN_BYTES)
-    escapes = marks.count(b"\\")
-    weight = len(json) + ESCAPE_BYTES * escapes + ITEM_BYTES * (len(marks) - escapes)
-    return weight <= QUICK_BYTES_MAX
+    weight = len(json)
+    for at in range(0, len(json), _WEIGHED_BYTES):  # A large one is soon found to be too heavy.
+        marks = json[at : at + _WEIGHED_BYTES].translate(None, _PLAIN_BYTES)
+        escapes = marks.count(b"\\")
+        weight += ESCAPE_BYTES * escapes + ITEM_BYTES * (len(marks) - escapes)
+        if weight > QUICK_BYTES_MAX:
+            return False
+    return True
 
 
 def check_agents(names: str) -> tuple[str, ...]:

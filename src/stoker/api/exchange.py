@@ -25,6 +25,8 @@ from stoker.limits import VALUE_BYTES_MAX
 BODY_BYTES_MAX = VALUE_BYTES_MAX + 4096
 PIECE_BYTES = 256 << 10
 """A client must send or take this much within the time that `Reservation.transferring` allows."""
+_CHUNKS_MAX = 64
+"""Large chunks are copied only once, into the body. Many small ones would waste memory."""
 LINGER_S = 10.0
 _CLOSED_SHARE = 0.1
 """The share of connections closed after a 503, so that a client behind a load balancer finds
@@ -58,6 +60,8 @@ async def read_body(request: web.Request) -> bytes:
         if length <= FREE_BYTES and request.content.is_eof():
             return request.content.read_nowait()
         await room.reserve_for_upload(length)
+        if room.size:  # It has room for all, so its socket need not pause after each read.
+            request.content.set_read_chunk_size(PIECE_BYTES // 2)
     pieces, size = [], 0
     async with aclosing(_received(request)) as received:
         async for piece in received if encoding == "identity" else _inflated(received, encoding):
@@ -87,11 +91,14 @@ async def _received(request: web.Request) -> AsyncGenerator[bytes]:
     content, room = request.content, request[ROOM]
     cast(Requests, request.protocol).widen_window()
     while not content.at_eof():
-        piece, goal = bytearray(), PIECE_BYTES if room.size else FREE_BYTES + 1
+        chunks, goal = list[bytes](), PIECE_BYTES if room.size else FREE_BYTES + 1
         try:
             async with room.transferring():
-                while len(piece) < goal and (chunk := await content.readany()):
-                    piece += chunk
+                while goal > 0 and (chunk := await content.readany()):
+                    chunks.append(chunk)
+                    goal -= len(chunk)
+                    if len(chunks) > _CHUNKS_MAX:
+                        chunks = [b"".join(chunks)]
                     if not content.at_eof():
                         await asyncio.sleep(0)  # Reading what has arrived does not yield.
         except TimeoutError as stall:
@@ -100,7 +107,8 @@ async def _received(request: web.Request) -> AsyncGenerator[bytes]:
             raise BadRequest("the request's body is not framed as it says") from None
         if content.total_bytes > BODY_BYTES_MAX:
             raise too_large("the request's body")
-        yield bytes(piece)
+        for chunk in chunks if len(chunks) <= _CHUNKS_MAX // 4 else [b"".join(chunks)]:
+            yield chunk
 
 
 def _stalled(stall: TimeoutError) -> StokerError:

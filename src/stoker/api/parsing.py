@@ -55,7 +55,7 @@ _types_of = cache(get_type_hints)
 
 async def joined(pieces: list[bytes]) -> bytes:
     """Filling 16 MiB of fresh memory can take 70 ms. `join` does it without the lock."""
-    if sum(map(len, pieces)) < MIB:
+    if sum(map(len, pieces)) < 4 * MIB:
         return b"".join(pieces)
     return await asyncio.to_thread(b"".join, pieces)
 

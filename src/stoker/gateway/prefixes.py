@@ -11,6 +11,7 @@ import asyncio
 import hmac
 import re
 import secrets
+from bisect import bisect_left
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -152,8 +153,8 @@ class KnownPrefixes:
         first, now = outline.opening, asyncio.get_running_loop().time()
         chat = _Chat(
             request.messages[first : first + cuts[-1].count],
-            [at - first for at in request.replies],
-            [at - first for at in outline.users],
+            _moved(request.replies, -first),
+            _moved(outline.users, -first),
             outline.containers,
             now,
         )
@@ -205,6 +206,10 @@ class KnownPrefixes:
             del self._tenants[tenant]
 
 
+def _moved(positions: list[int], by: int) -> list[int]:
+    return [at + by for at in positions] if by else positions
+
+
 def _fill_in(request: ChatRequest, known: _Prefix, stub_bytes: int) -> bool:
     """Put the known messages in the stub's place. False: the request must be read whole."""
     if not ((outline := request.outline) and outline.stub_end):
@@ -213,9 +218,8 @@ def _fill_in(request: ChatRequest, known: _Prefix, stub_bytes: int) -> bool:
     moved = first + count - end
 
     def positions(before: list[int], after: list[int]) -> list[int]:
-        return [at + first for at in before if at < count] + [
-            at + moved for at in after if at >= end
-        ]
+        before, after = before[: bisect_left(before, count)], after[bisect_left(after, end) :]
+        return _moved(before, first) + _moved(after, moved)
 
     request.messages[first:end] = chat.messages[:count]
     request.replies = positions(chat.replies, request.replies)
