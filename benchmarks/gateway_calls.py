@@ -218,7 +218,7 @@ async def run(options, names, spec):
                 if label != "stoker":
                     case = case._replace(api="chat/completions")
                 figures = await measure(http, target, case, options.seconds)
-                print(f"{name:12}{label:7}{figures}", flush=True)
+                print(f"{name:16}{label:7}{figures}", flush=True)
 
 
 def main():

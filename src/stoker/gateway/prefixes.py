@@ -15,9 +15,11 @@ from bisect import bisect_left
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from itertools import islice
 from random import Random
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from stoker.errors import StokerError
 from stoker.gateway.bodies import CONTAINERS_MAX, MESSAGES_MAX, ChatRequest
@@ -31,8 +33,7 @@ KEPT_BYTES_MAX = 256 * MIB
 IDLE_S = 600.0
 _TRIED_MAX = 8
 """Chats that differ only within their last block each cost a hash of that block."""
-_BLOCKS_AT_ONCE = 32
-"""Other requests get a turn after so many."""
+_NONCE, _TAG_BYTES = bytes(12), 16
 _MESSAGE_BYTES, _CHAT_BYTES = 80, 2000
 """What each takes in memory, beside its text."""
 
@@ -73,26 +74,27 @@ class _TenantChats:
 
 
 class _Digests:
-    """Of every prefix of a text, for the price of hashing it once."""
+    """Of every prefix of a text, for the price of hashing it once.
 
-    def __init__(self, text: memoryview, seeded: hmac.HMAC) -> None:
+    Each block is first shortened to its GMAC, which is over ten times quicker than SHA-256, and a
+    prefix's digest is the HMAC of those. The nonce may be fixed, since no GMAC is ever shown.
+    """
+
+    def __init__(self, text: memoryview, gmac: AESGCM, seeded: hmac.HMAC) -> None:
         self._text = text
-        self._states = [seeded]
-        self.of_blocks = [b""]
-        """That of the first N blocks."""
+        self._tag_of = partial(gmac.encrypt, _NONCE, b"")
+        self._seeded = seeded
+        starts = range(0, len(text) - BLOCK_BYTES + 1, BLOCK_BYTES)
+        self._tags = b"".join([self._tag_of(text[at : at + BLOCK_BYTES]) for at in starts])
+        self.blocks = len(starts)
 
-    async def compute(self) -> None:
-        for end in range(BLOCK_BYTES, len(self._text) + 1, BLOCK_BYTES):
-            (state := self._states[-1].copy()).update(self._text[end - BLOCK_BYTES : end])
-            self._states.append(state)
-            self.of_blocks.append(state.digest())
-            if not len(self._states) % _BLOCKS_AT_ONCE:
-                await asyncio.sleep(0)
+    def of_blocks(self, count: int, rest: bytes = b"") -> bytes:
+        (state := self._seeded.copy()).update(self._tags[: _TAG_BYTES * count] + rest)
+        return state.digest()
 
     def of_first(self, size: int) -> bytes:
         blocks = size // BLOCK_BYTES
-        (state := self._states[blocks].copy()).update(self._text[blocks * BLOCK_BYTES : size])
-        return state.digest()
+        return self.of_blocks(blocks, self._tag_of(self._text[blocks * BLOCK_BYTES : size]))
 
 
 @cache
@@ -105,7 +107,7 @@ class KnownPrefixes:
     """Tenants share nothing here, so the time that a request takes tells nothing of another's."""
 
     def __init__(self) -> None:
-        self._key = secrets.token_bytes(32)
+        self._gmac, self._key = AESGCM(secrets.token_bytes(32)), secrets.token_bytes(32)
         self._tenants: dict[str, _TenantChats] = {}
         self._rng = Random()
         self._sweep: asyncio.TimerHandle | None = None
@@ -123,8 +125,9 @@ class KnownPrefixes:
         if len(body) < BLOCK_BYTES or not (opening := _opening_of(list_name).search(body)):
             return await read(body, Stub()), False
         start, seed = opening.end(), f"{tenant}\0{rules}\0".encode()
-        digests = _Digests(memoryview(body)[start:], hmac.new(self._key, seed, "sha256"))
-        await digests.compute()
+        digests = _Digests(
+            memoryview(body)[start:], self._gmac, hmac.new(self._key, seed, "sha256")
+        )
         if known := self._longest(tenant, digests):
             stub = Stub(list_name, start, secrets.token_hex(16))
             json = stub.json(known.cut)
@@ -141,7 +144,8 @@ class KnownPrefixes:
     def _longest(self, tenant: str, digests: _Digests) -> _Prefix | None:
         if (own := self._tenants.get(tenant)) is None:
             return None
-        found = (own.by_blocks.get(digest, {}) for digest in reversed(digests.of_blocks))
+        counts = range(digests.blocks, 0, -1)
+        found = (own.by_blocks.get(digests.of_blocks(count), {}) for count in counts)
         newest_first = (prefix for prefixes in found for prefix in reversed(prefixes))
         tried = islice(newest_first, _TRIED_MAX)
         return next((it for it in tried if digests.of_first(it.cut.size) == it.digest), None)
@@ -160,7 +164,7 @@ class KnownPrefixes:
         )
         own = self._tenants.setdefault(tenant, _TenantChats())
         for cut in cuts:
-            blocks_digest = digests.of_blocks[cut.size // BLOCK_BYTES]
+            blocks_digest = digests.of_blocks(cut.size // BLOCK_BYTES)
             chat.prefixes.append(
                 it := _Prefix(chat, cut, blocks_digest, digests.of_first(cut.size))
             )
