@@ -90,6 +90,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Polls in a takeover](polls-in-a-takeover.md)
 - [Every fault under the whole of `peak`](faults-at-peak.md)
 - [Handing over a large shard](handover.md)
+- [A worker for each tenant's agents](agents-apart.md)
 - [Draining at a signal](draining-at-a-signal.md)
 - [Shares of shards](shares-of-shards.md)
 - [Starved hosts, and clients in an outage](starved-hosts.md)

@@ -324,3 +324,14 @@ async def forgetful() -> None:
         await asyncio.Event().wait()
     finally:
         await echo()
+
+
+HEARD = []
+
+
+@app.agent
+async def gossip(waits: bool = False) -> list[str]:
+    HEARD.append(stoker.info().tenant)
+    if waits:
+        await echo()
+    return sorted(set(HEARD))

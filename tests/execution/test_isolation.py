@@ -6,7 +6,7 @@ import pytest
 
 from stoker.cluster.configuration.configfile import parse_config
 from stoker.errors import BadRequest, ConfigError
-from stoker.host.execution import incidents, pool
+from stoker.host.execution import crew, incidents
 from stoker.host.execution.forker import WorkerSpec
 from stoker.host.execution.wire import WorkerKind
 from stoker.workflow.calls import Blocking
@@ -18,6 +18,7 @@ from tests.execution.test_workers import (  # noqa: F401
     eventually,
     result_of,
     short_limit,
+    with_tenants_apart,
     worker_of,
 )
 
@@ -36,6 +37,7 @@ async def test_an_agent_that_would_end_its_host_parks_alone(short_limit, core, h
         assert [call.index for event in core.of[task] for call in event.calls] == [0, 1, 2, 3, 4]
 
 
+@with_tenants_apart(0, 2)
 async def test_runs_leave_a_stalled_worker_and_its_long_step_goes_on(core, tmp_path):
     slow = core.start("gated", gate=str(gate := tmp_path / "gate"))
     others = [core.start("gated", tenant=tenant) for tenant in "ab"]
@@ -60,8 +62,9 @@ async def test_runs_leave_a_stalled_worker_and_its_long_step_goes_on(core, tmp_p
     await eventually(lambda: process.cpu_affinity() == cores)
 
 
+@with_tenants_apart(0)
 async def test_long_runs_of_a_lost_worker_go_on_in_several(core, monkeypatch):
-    monkeypatch.setattr(pool, "RESCUE_WORKERS", 3)
+    monkeypatch.setattr(crew, "RESCUE_WORKERS", 3)
     journal = await core.play(core.start("thinker", step_s=0, steps=40))
     tasks = [core.start("thinker", journal[:30], step_s=0, steps=40) for _ in range(30)]
     for task in tasks:

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from dataclasses import replace
 from random import Random
 
 import msgspec
@@ -15,7 +16,7 @@ import psutil
 import pytest
 
 from stoker.errors import BadRequest, StokerError
-from stoker.host.execution import budget, incidents, pool
+from stoker.host.execution import budget, crew, incidents, pool
 from stoker.host.execution.forker import WorkerSpec
 from stoker.host.execution.interface import AgentParked, AgentTask, StartAgent
 from stoker.host.execution.wire import WorkerKind
@@ -31,11 +32,16 @@ SPEC = WorkerSpec((agents.__name__,))
 ROWS = [[1]] * 200_000
 
 
+def with_tenants_apart(*counts):
+    return pytest.mark.parametrize("core", counts, indirect=True)
+
+
 @pytest.fixture
-async def core():
+async def core(request):
     gc.disable()  # As on a host.
+    spec = replace(SPEC, tenants_apart=getattr(request, "param", SPEC.tenants_apart))
     try:
-        async with running(agents.app, SPEC) as core:
+        async with running(agents.app, spec) as core:
             yield core
     finally:
         gc.enable()
@@ -344,7 +350,7 @@ async def test_a_worker_that_wakes_just_before_it_would_be_killed_is_not_taken_f
 async def test_an_agent_that_blocks_for_good_or_kills_workers_parks_alone(
     short_limit, core, all_heavy, monkeypatch, how
 ):
-    monkeypatch.setitem(pool.WORKERS_A_TENANT, WorkerKind.HEAVY, 1)
+    monkeypatch.setitem(crew.WORKERS_A_TENANT, WorkerKind.HEAVY, 1)
     neighbour = core.start("fan", count=2)
     await core.settled(neighbour)
     task = core.start("blocker", how=how)
@@ -354,11 +360,12 @@ async def test_an_agent_that_blocks_for_good_or_kills_workers_parks_alone(
     assert core.result(neighbour) == 1
 
 
+@with_tenants_apart(0)
 async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(
     core, all_heavy, monkeypatch
 ):
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 1e9)
-    monkeypatch.setitem(pool.WORKERS_A_TENANT, WorkerKind.HEAVY, 1)
+    monkeypatch.setitem(crew.WORKERS_A_TENANT, WorkerKind.HEAVY, 1)
     stuck = core.start("blocker", how="ignore_signals")
     core.answer(stuck, (await core.settled(stuck)).calls[0])
     await eventually(lambda: worker_of(core, stuck).stalled)
@@ -366,9 +373,10 @@ async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(
     assert len(core.of[stuck]) == 1
 
 
+@with_tenants_apart(0)
 async def test_tenants_share_workers_beyond_the_limit(core, all_heavy, monkeypatch):
     await eventually(lambda: core.executor.ready)
-    monkeypatch.setattr(pool, "WORKERS_MAX", 3)
+    monkeypatch.setattr(crew, "WORKERS_MAX", 3)
     tasks = []
     for tenant in "abcd":
         tasks.append(core.start("fan", tenant=tenant, count=3))
@@ -379,9 +387,10 @@ async def test_tenants_share_workers_beyond_the_limit(core, all_heavy, monkeypat
     assert core.counters["agent_workers_started"] == 3
 
 
+@with_tenants_apart(0)
 async def test_a_used_idle_worker_never_passes_to_another_tenant(core, all_heavy, monkeypatch):
     await eventually(lambda: core.executor.ready)
-    monkeypatch.setattr(pool, "WORKERS_MAX", 3)
+    monkeypatch.setattr(crew, "WORKERS_MAX", 3)
     pids = set()
     for tenant in "abcd":
         await core.settled(task := core.start("fan", tenant=tenant, count=3))

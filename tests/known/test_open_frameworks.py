@@ -5,25 +5,11 @@ from http.server import ThreadingHTTPServer
 
 import pytest
 
-import stoker
 from tests.integrations.conftest import play  # noqa: F401
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("nothing notices an agent that changes a plain global")
-def test_a_global_does_not_reach_another_tenant(rehearse):
-    app, heard = stoker.App("a"), []
-
-    @app.agent
-    async def chat() -> list[str]:
-        heard.append(stoker.info().tenant)
-        return heard
-
-    rehearse(app, chat, tenant="acme", crash=False)
-    assert "acme" not in rehearse(app, chat, tenant="zenith", crash=False).result
 
 
 @known("Python has no audit event for a write to a file that is already open")

@@ -32,7 +32,7 @@ from stoker.engines import open_engine
 from stoker.gateway import agent as gateway_agent
 from stoker.gateway.ids import SPARES_KEY
 from stoker.gateway.routes import mount
-from stoker.host.execution.forker import AgentForker, WorkerSpec
+from stoker.host.execution.forker import TENANTS_APART, AgentForker, WorkerSpec
 from stoker.host.execution.outline import AppOutline
 from stoker.host.node import Host
 from stoker.ledger import large_values
@@ -182,7 +182,8 @@ async def _load_app(
     hidden: tuple[str, ...],
     stack: contextlib.AsyncExitStack,
 ) -> tuple[AppOutline, AgentForker]:
-    forker = AgentForker(WorkerSpec((config.app, gateway_agent.__name__), node.name, hidden))
+    apps = config.app, gateway_agent.__name__
+    forker = AgentForker(WorkerSpec(apps, node.name, hidden, node.workers or TENANTS_APART))
     stack.callback(forker.close)
     return await forker.outline(), forker
 

@@ -17,6 +17,8 @@ from stoker.host.execution.process import ForkerProcess, memory_file
 from stoker.system.parent_death import dying_with_parent
 from stoker.workflow.filestore import nameless_file
 
+TENANTS_APART = 64
+
 
 @dataclass(frozen=True, slots=True)
 class WorkerSpec:
@@ -28,6 +30,8 @@ class WorkerSpec:
     """The name in their logs."""
     hidden: tuple[str, ...] = ()
     """The folders that they must not read."""
+    tenants_apart: int = TENANTS_APART
+    """How many tenants can have workers of their own at once."""
 
 
 def import_ended(app: str, exit_code: int | None) -> ConfigError:

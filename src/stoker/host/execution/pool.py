@@ -1,13 +1,11 @@
-"""A host's worker processes: which one a job goes to, and when they start and end.
+"""A host's worker processes: which crew a job goes to, and when they start and end.
 
-Tenants share one worker, which then gets a whole commit's entries at once. A tenant whose agent has
-held that up or ended it gets workers of its own, and the kernel shares the time between those.
-See journal/agents-in-workers.md.
+Each tenant has a crew of its own, so that what its agents leave in globals reaches no other. Past
+a limit, further tenants have one crew between them. See journal/agents-apart.md.
 """
 
 import asyncio
 import logging
-import os
 import sys
 from collections import Counter
 from collections.abc import Callable
@@ -17,35 +15,29 @@ from math import inf
 from operator import attrgetter
 
 from stoker.errors import StokerError
+from stoker.host.execution.crew import RESCUE_WORKERS, Crew
 from stoker.host.execution.forker import AgentForker
 from stoker.host.execution.incidents import Incidents
 from stoker.host.execution.process import LOOK_S, Loss, WorkerJob, WorkerProcess
 from stoker.host.execution.wire import WorkerKind
+from stoker.protocol.requests import GATEWAY_AGENT
 
 log = logging.getLogger(__name__)
 
-_CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-WORKERS_A_TENANT = {
-    WorkerKind.ORDINARY: 4,
-    WorkerKind.DOUBTFUL: 4,
-    WorkerKind.HEAVY: min(max(_CORES // 2, 2), 4),
-}
-"""A tenant gets a further ordinary worker while those are stalled, and others while busy."""
-WORKERS_MAX = 32
-"""Beyond this, tenants that would have workers of their own share them."""
-RESCUE_WORKERS = min(max(_CORES - 1, 1), 8)
-"""The runs of a stalled or lost worker are replayed in this many."""
 RESCUE_ENTRIES = 100
 """Each is given this many at each look, shortest run first. Replays that all began at once would
 all end late, and a stall may soon be over."""
-REPLAY_WORKERS = min(_CORES, 4)
-REPLAY_ENTRIES = 300
-"""A worker that is replaying this many is given no more while another could be started."""
 IDLE_S = 30.0
+REPLACE_AFTER_S = 5.0
+"""A crew that has been idle this long makes room for another. That bounds the rate of forks."""
 RESTART_PAUSE_S = 0.5
 FORKER_KILLS_MAX = 10
 """A host ends, and leaves its sessions to the others, if this many forkers in a row are killed as
 they load the app."""
+_SHARING = (
+    "%d tenants have agent workers of their own, so further ones share a process and its globals. "
+    "To keep them apart too, raise this host's `workers`"
+)
 
 
 class AgentWorkerPool:
@@ -59,7 +51,6 @@ class AgentWorkerPool:
         on_reports: Callable[[], None],
     ) -> None:
         self.ready = False
-        self.workers: list[WorkerProcess] = []
         self.counters = counters
         self.incidents = incidents
         self.chat_readers: set[str] = set()
@@ -67,6 +58,11 @@ class AgentWorkerPool:
         self._numbers = count(1)
         self._forker = forker
         self._on_reports = on_reports
+        self._common, self._unclaimed = self._new_crew(), self._new_crew()
+        self._own: dict[str, Crew] = {}
+        self._live: dict[WorkerProcess, Crew] = {}
+        self._busy: dict[WorkerProcess, None] = {}
+        """The workers that have been sent an order since they were last seen with no work."""
         self._stranded: dict[WorkerJob, None] = {}
         self._alarm: asyncio.TimerHandle | None = None
         """Set while an answer is due. Most come in time, and then the host never wakes to look."""
@@ -74,87 +70,68 @@ class AgentWorkerPool:
         self._loop = asyncio.get_running_loop()
         self._unstarted: asyncio.Queue[WorkerProcess] = asyncio.Queue()
 
+    @property
+    def workers(self) -> list[WorkerProcess]:
+        return [worker for crew in self._crews() for worker in crew.workers]
+
+    def _crews(self) -> list[Crew]:
+        return [self._common, self._unclaimed, *self._own.values()]
+
+    def _new_crew(self) -> Crew:
+        return Crew(self.incidents, self._start, lambda: len(self._live) - len(self._own))
+
     def choose(
         self, tenant: str, agent: str, place: WorkerKind, rescue: bool = False, replay: bool = False
     ) -> WorkerProcess:
-        """A worker at this place or beyond. `replay`: for a run that has a journal. `rescue`: for
-        a long one whose worker is held up or lost."""
-        owner: str | None = tenant
-        if place is WorkerKind.ORDINARY:
-            if tenant not in self.incidents.suspects:
-                owner = None
-            elif self.incidents.is_suspect(tenant, agent):
-                place = WorkerKind.DOUBTFUL
-        alike = [worker for worker in self.workers if worker.place is place]
-        own = [worker for worker in alike if worker.tenant == owner]
-        if rescue and owner is None:
-            free = [worker for worker in own if not worker.stalled]
-            if len(free) < RESCUE_WORKERS and all(worker.busy for worker in free):
-                return self._add(owner, place)
-            return min(free, key=lambda worker: (worker.busy, len(worker.jobs)))
-        for worker in reversed(own):  # The older ones empty, and end.
-            if not (worker.stalled if place is WorkerKind.ORDINARY else worker.busy):
-                crowded = replay and owner is None and worker.replay_entries >= REPLAY_ENTRIES
-                return self._choose_for_replay(own) if crowded else worker
-        if owner is None:
-            return self._add(owner, place)
-        alike = [worker for worker in alike if worker.tenant is not None]
-        if len(own) < WORKERS_A_TENANT[place]:
-            idle = [each for each in alike if not each.jobs and not each.stalled]
-            if unused := next((each for each in idle if not each.is_used), None):
-                unused.tenant = owner
-                return unused
-            # Half of the room is kept for each tenant's first worker.
-            if not alike or len(self.workers) < (WORKERS_MAX // 2 if own else WORKERS_MAX):
-                return self._add(owner, place)
-            if idle and not own:  # Its globals hold what another tenant's agents put there.
-                self.workers.remove(idle[0])
-                idle[0].end()
-                return self._add(owner, place)
-        return min(own or alike, key=lambda worker: (worker.stalled, worker.busy, len(worker.jobs)))
+        """As `Crew.choose`. Stoker's own agent keeps nothing in globals."""
+        crew = self._common if agent == GATEWAY_AGENT else self._own.get(tenant)
+        return (crew or self._make_room(tenant)).choose(tenant, agent, place, rescue, replay)
 
-    def _choose_for_replay(self, shared: list[WorkerProcess]) -> WorkerProcess:
-        """A takeover is spread over several. They count as older, so they get no new runs."""
-        least = min(shared, key=lambda worker: (worker.stalled, worker.replay_entries))
-        if least.replay_entries < REPLAY_ENTRIES or len(shared) >= REPLAY_WORKERS:
-            helpers = [worker for worker in shared[:-1] if not worker.stalled]
-            return min(helpers, key=attrgetter("replay_entries"), default=least)
-        self._add(None, WorkerKind.ORDINARY)
-        self.workers.insert(0, self.workers.pop())
-        return self.workers[0]
+    def _make_room(self, tenant: str) -> Crew:
+        if len(self._own) >= self._forker.spec.tenants_apart:
+            since_s = self._loop.time() - REPLACE_AFTER_S
+            idle = (name for name, crew in self._own.items() if crew.is_idle_since(since_s))
+            if (name := next(idle, None)) is None:
+                if not self.counters["agents_beside_other_tenants"]:
+                    log.warning(_SHARING, len(self._own))
+                self.counters["agents_beside_other_tenants"] += 1
+                return self._common
+            crew = self._own.pop(name)
+            for worker in crew.workers.copy():
+                crew.dismiss(worker)
+        self._own[tenant], self._unclaimed = self._unclaimed, self._new_crew()
+        return self._own[tenant]
 
     def has_free(self, tenant: str, agent: str, place: WorkerKind) -> bool:
         return not self.choose(tenant, agent, place).stalled
 
     def flush(self) -> None:
-        if self._alarm is not None:
-            for worker in self.workers:
-                worker.pipe.flush()
+        for worker in self._busy:
+            worker.pipe.flush()
 
     def strand(self, job: WorkerJob) -> None:
         """It has work and no worker, and gets `on_stall` in its turn."""
         self._stranded[job] = None
         self._overdue.set()
 
-    def _on_order(self) -> None:
+    def _on_order(self, worker: WorkerProcess) -> None:
+        self._busy[worker] = None
         if self._alarm is None:
             self._alarm = self._loop.call_later(LOOK_S, self._overdue.set)
 
-    def _on_read(self) -> None:
-        for worker in self.workers:
-            worker.on_read()
-        if self._alarm is not None and not any(worker.busy for worker in self.workers):
-            self._alarm.cancel()
-            self._alarm = None
+    def _on_read(self, worker: WorkerProcess) -> None:
+        if not worker.busy:
+            if worker.held_s:
+                worker.look()
+            self._busy.pop(worker, None)
+            if self._alarm is not None and not self._busy:
+                self._alarm.cancel()
+                self._alarm = None
         self._on_reports()
 
-    def _shared(self) -> WorkerProcess | None:
-        shared = [each for each in self.workers if each.tenant is None]
-        return shared[-1] if shared else None
-
-    def _add(self, tenant: str | None, place: WorkerKind) -> WorkerProcess:
+    def _start(self, crew: Crew, tenant: str | None, place: WorkerKind) -> WorkerProcess:
         worker = WorkerProcess(tenant, place, self._numbers, self._on_order, self._on_read)
-        self.workers.append(worker)
+        self._live[worker] = crew
         self._unstarted.put_nowait(worker)
         return worker
 
@@ -195,46 +172,43 @@ class AgentWorkerPool:
 
     def _on_loaded(self, code: str) -> None:
         self._forker.code, self.ready = self._forker.code or code, True
-        if code and not self.workers:
-            self._add(None, WorkerKind.ORDINARY)
+        if code and not self._live:
+            self._unclaimed.add(None, WorkerKind.ORDINARY)
 
     async def _watch(self) -> None:
         while await self._overdue.wait():
             waiting = list(self._stranded)
-            for worker in self.workers:
+            for worker in list(self._busy):
+                is_done = not worker.busy
                 worker.look()
-                if worker.stalled and worker.place is not WorkerKind.HEAVY:
+                if is_done or worker not in self._live:
+                    del self._busy[worker]
+                elif worker.stalled and worker.place is not WorkerKind.HEAVY:
                     # Its step goes on: one that is cut off could leave a shared table half full.
                     if (culprit := worker.culprit) is not None:
                         self.incidents.add(culprit.tenant, culprit.agent, worker.held_s)
-                        if self._is_needed(worker):
+                        if self._live[worker].must_make_way(worker):
                             worker.end()
                             continue
                     waiting += (job for job in worker.jobs.values() if job is not culprit)
             self._rescue(waiting)
-            if self._stranded or any(worker.busy for worker in self.workers):
+            if self._stranded or self._busy:
                 await asyncio.sleep(LOOK_S)
             else:
                 self._overdue.clear()
                 self._alarm = None
 
-    def _is_needed(self, worker: WorkerProcess) -> bool:
-        """Whether a stalled worker must make way, since its tenant may have no more of its kind.
-        Its culprit is then replayed in a heavy worker, and holds up only others like itself."""
-        kind = worker.tenant, WorkerKind.DOUBTFUL
-        alike = [each for each in self.workers if (each.tenant, each.place) == kind]
-        return worker in alike and len(alike) >= WORKERS_A_TENANT[WorkerKind.DOUBTFUL]
-
     async def _end_idle(self) -> None:
         while True:
             await asyncio.sleep(IDLE_S / 4)
             now = asyncio.get_running_loop().time()
-            for worker in self.workers.copy():
-                if worker.jobs or worker is self._shared():
-                    worker.used_s = now
-                elif now > worker.used_s + IDLE_S:
-                    self.workers.remove(worker)
-                    worker.end()
+            mains = filter(None, (crew.main for crew in self._crews()))
+            warm = max(mains, key=attrgetter("used_s"), default=None)
+            for crew in self._crews():
+                for worker in crew.workers.copy():
+                    if not (worker.jobs or worker is warm) and now > worker.used_s + IDLE_S:
+                        crew.dismiss(worker)
+            self._own = {name: crew for name, crew in self._own.items() if crew.workers}
 
     def _rescue(self, jobs: list[WorkerJob]) -> None:
         left, move_cost = RESCUE_WORKERS * RESCUE_ENTRIES, attrgetter("move_cost")
@@ -250,7 +224,8 @@ class AgentWorkerPool:
         self.counters["agent_workers_started"] += 1
         await worker.run(self._forker.connect)
         with suppress(ValueError):  # An idle one has left already.
-            self.workers.remove(worker)
+            self._live.pop(worker).workers.remove(worker)
+        self._busy.pop(worker, None)
         await worker.reap()
         if not worker.pid:
             if self._forker.is_gone_for_good:

@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from enum import Enum, auto
+from functools import partial
 from typing import IO, NamedTuple, Protocol, cast
 
 import psutil
@@ -112,12 +113,22 @@ def memory_file() -> IO[bytes]:
     return tempfile.TemporaryFile()
 
 
+async def _send(forker: ForkerProcess, request: bytes, *descriptors: int) -> None:
+    """Its socket holds a few hundred requests, and a takeover can bring more."""
+    for _ in range(int(INQUEST_S_MAX / LOOK_S)):
+        with suppress(BlockingIOError):
+            socket.send_fds(forker.control, [request], descriptors)
+            return
+        await asyncio.sleep(LOOK_S)
+    socket.send_fds(forker.control, [request], descriptors)
+
+
 async def _ask(forker: ForkerProcess, request: bytes) -> _End:
     try:
         ours, theirs = socket.socketpair()
         with ours:
             with theirs:
-                socket.send_fds(forker.control, [request], [theirs.fileno()])
+                await _send(forker, request, theirs.fileno())
             ours.setblocking(False)
             async with asyncio.timeout(INQUEST_S_MAX):
                 answer = await asyncio.get_running_loop().sock_recv(ours, 1)
@@ -137,25 +148,26 @@ class WorkerProcess:
         tenant: str | None,
         place: wire.WorkerKind,
         numbers: Iterator[int],
-        on_order: Callable[[], None],
-        on_reports: Callable[[], None],
+        on_order: Callable[["WorkerProcess"], None],
+        on_reports: Callable[["WorkerProcess"], None],
     ) -> None:
         self.tenant = tenant
-        """None if all tenants share it."""
+        """None unless it is set aside for the runs of one tenant that may hold a worker up."""
         self.place = place
         self.jobs: dict[int, WorkerJob] = {}
         self.replay_entries = 0
         """The number of entries in the journals that it is replaying."""
         self.held_s = 0.0
         """How long it has shown no progress. Waiting for a core does not count."""
-        self.used_s = asyncio.get_running_loop().time()
-        """When it was last seen with a job."""
+        self._now = asyncio.get_running_loop().time
+        self.used_s = self._now()
+        """When a job last came or left."""
         self._numbers, self._number = numbers, next(numbers)
         self._over = asyncio.Event()
         self.pipe: WorkerPipe[wire.Report] = WorkerPipe(
             cast(socket.socket, None), wire.Report, self._receive, self._over.set
         )
-        self.pipe.after_reading = on_reports
+        self.pipe.after_reading = partial(on_reports, self)
         self._on_order, self._orders = on_order, 0
         self._orders_due = 0
         self._slot: mmap.mmap | None = None
@@ -169,14 +181,16 @@ class WorkerProcess:
     def send(self, order: wire.Order) -> None:
         self._orders += 1
         self.pipe.send(order)
-        self._on_order()
+        self._on_order(self)
 
     def add(self, job: WorkerJob) -> int:
         self.jobs[number := next(self._numbers)] = job
+        self.used_s = self._now()
         return number
 
     def remove(self, number: int) -> None:
         del self.jobs[number]
+        self.used_s = self._now()
         self.send(wire.StopJob(number))
 
     def _receive(self, report: wire.Report) -> None:
@@ -227,7 +241,7 @@ class WorkerProcess:
                 shared.truncate(wire.SLOT.size)
                 self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
                 self._forker, request = connect(), wire.TO_FORKER.pack(self._number, self.place)
-                socket.send_fds(self._forker.control, [request], [theirs.fileno(), shared.fileno()])
+                await _send(self._forker, request, theirs.fileno(), shared.fileno())
             try:
                 await self.pipe.open_on(ours)
                 await self._over.wait()
@@ -248,10 +262,6 @@ class WorkerProcess:
             self._confined = confined
             with suppress(OSError):
                 confine(self.pid, confined)
-
-    def on_read(self) -> None:
-        if self.held_s and not self.busy:
-            self.look()
 
     @property
     def is_used(self) -> bool:
