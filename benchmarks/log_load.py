@@ -43,12 +43,16 @@ from stoker.containment import InternalErrors
 from stoker.errors import Unavailable
 from stoker.host.shards.frames import trimming
 from stoker.host.shards.heads import Heads, batches
+from stoker.host.shards.takeover import READ_SHARDS
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.frame_writer import FrameWriter
 from stoker.host.storage.log import BACKGROUND_WRITE_BYTES, SPILL_BYTES, BackgroundWrite, ShardLog
+from stoker.host.storage.merging import read_whole
 from stoker.host.storage.records import Item, Posted, log_key, log_prefix, row_key
 from stoker.host.storage.sources import NO_SOURCES
+from stoker.ledger.binary import find_etcd
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.frame_keys import sources_key
 from stoker.ledger.interface import Put, Range, Write
 from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
@@ -70,7 +74,7 @@ class Host:
         self.errors, self._name = InternalErrors(), f"host-{number}"
         self._number, self._args, self._rng = number, args, Random(number)
         self._ledger = ledger = EtcdLedger(config)
-        writer = FrameWriter(ledger, self._name, self.errors.counters)
+        writer = FrameWriter(ledger, self._name, self.errors.counters, {})
         self._committer = Committer(
             ledger, self.errors, CommitTick(args.tick), lambda: 0.0, lambda: None,
             writer if args.log == "frames" else None,
@@ -333,10 +337,28 @@ class Cell:
                 with suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGCONT)
 
+    async def read_as_heirs(self, count: int) -> str:
+        """One host's logs. The heirs share this process, and read in batches as a takeover does."""
+
+        async def read(shards: range) -> int:
+            ranges = [Range(log_prefix(shards[0]), log_prefix(shards.stop))]
+            ranges.append(Range(sources_key(shards[0]), sources_key(shards.stop)))
+            ledger = EtcdLedger(self._config)
+            found = await with_retries(partial(read_whole, ledger, ranges))
+            await ledger.close()
+            return sum(len(value) for _, value in found)
+
+        began, step = time.time(), min(READ_SHARDS, -(-SHARDS_A_HOST // count))
+        parts = (range(SHARDS_A_HOST)[at : at + step] for at in range(0, SHARDS_A_HOST, step))
+        size = sum(await asyncio.gather(*map(read, parts)))
+        return f"{size / 1e6:.0f} MB in {time.time() - began:.2f} s"
+
     async def play(self) -> None:
         await self.start_writers()
         await asyncio.sleep(self._args.warm)
         await self.phase("steady", asyncio.sleep(self._args.steady))
+        for count in self._args.heirs:
+            await self.phase(f"{count} heirs read a host's logs", self.read_as_heirs(count))
         for fault in self._args.faults:
             leader = await self._cluster.ledger_leader()
             follower = next(name for name in self._cluster.members if name != leader)
@@ -372,9 +394,20 @@ def _describe(old: Counter[str], new: Counter[str], span_s: float) -> str:
     )
 
 
+def _with_window(folder: Path, entries: int | None) -> dict[str, str]:
+    """The environment of members whose etcd has that flag."""
+    if not entries:
+        return {}
+    flag, program = f"--experimental-snapshot-catchup-entries={entries}", folder / "etcd"
+    program.write_text(f'#!/bin/sh\nexec {find_etcd()} {flag} "$@"\n')
+    program.chmod(0o700)
+    return {"STOKER_ETCD": str(program)}
+
+
 async def main(args: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory(dir=args.folder) as folder:
-        cluster = LocalCluster(plan(ClusterConfig(app="unused", data=folder, shards=4096)))
+        config = plan(ClusterConfig(app="unused", data=folder, shards=4096))
+        cluster = LocalCluster(config, env=_with_window(Path(folder), args.window))
         try:
             cluster.start(*cluster.members)
             await cluster.wait_ready()
@@ -400,9 +433,12 @@ if __name__ == "__main__":
     parser.add_argument("log", choices=("keys", "frames"))
     faults = ("away", "leader-away", "starved", "empty")
     parser.add_argument("--faults", nargs="*", choices=faults, default=[])
+    parser.add_argument("--heirs", nargs="*", type=int, default=[])
+    parser.add_argument("--window", type=int, help="How many entries etcd keeps for a laggard.")
     parser.add_argument("--folder", help="Where the members keep their data.")
     defaults = {"scale": 1.0, "processes": 3, "tick": 0.01, "memory_gb": 2.0, "starved_cores": 0.1}
     defaults |= {"warm": 60.0, "steady": 60.0, "away": 40.0, "starved": 60.0, "patience": 60.0}
     for name, default in (defaults | {"log_lines": 0}).items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     uvloop.run(main(parser.parse_args()))

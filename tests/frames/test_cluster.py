@@ -161,6 +161,12 @@ async def test_frames_outlast_every_disk_that_first_held_them(start, until):
     await cluster.bring_up(*HOSTS)
     await tallies.add(2)  # As keys, since only one frame server answers.
 
+    async def warns():
+        await tallies.add()
+        return "went to etcd as keys" in str(await tallies.client.stats())
+
+    await until(warns)
+
 
 async def test_a_survivor_that_lacks_frames_waits_until_they_are_given_up(start, until):
     tallies = await start(frame_log=True)

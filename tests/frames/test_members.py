@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from stoker import sim
+from stoker.cluster.data.lost_frames import cut_logs
 from stoker.frames import codec, runs
 from stoker.frames.client import CONFIRM_S
 from stoker.frames.codec import Birth, Frame, ShardPiece
@@ -15,8 +16,11 @@ from stoker.frames.journal import Journal, on_the_loop
 from stoker.frames.messages import FramesUnavailable
 from stoker.frames.runs import ENDLESS
 from stoker.frames.segments import DiskSegments
+from stoker.host.storage.merging import read_whole
+from stoker.host.storage.records import log_key, log_prefix, log_seq
 from stoker.host.storage.sources import ShardSources
-from stoker.ledger.frame_keys import FRAME_KEYS, Span, needs_in, open_put, tip_put
+from stoker.ledger.frame_keys import FRAME_KEYS, Span, needs_in, open_put, sources_key, tip_put
+from stoker.ledger.interface import Put, Range
 from stoker.sim.ledger import LedgerClient, SimLedger
 from stoker.sim.loop import Process, running_loop
 from stoker.sim.network import SimNetwork
@@ -35,7 +39,9 @@ def test_runs_agree_with_sets(ones, others):
 
 
 def frame(number, birth=None):
-    return Frame(LOG, birth or Birth(b"", 2), number, [ShardPiece(number % 2, number, b"v" * 50)])
+    return Frame(
+        LOG, birth or Birth(b"", 2), number, [ShardPiece(number % 2, 10 * number, b"v" * 50)]
+    )
 
 
 async def test_a_damaged_frame_or_a_torn_tail_costs_only_itself(tmp_path):
@@ -154,3 +160,19 @@ async def test_a_member_awaits_both_others_and_any_frame_that_is_still_on_its_wa
         assert (await cell.frames.state_of(first.name)).awaited == [second.name]
     await asyncio.sleep(5)
     assert not (await cell.frames.state_of(first.name)).awaited
+
+
+@pytest.mark.parametrize(
+    ("lost", "left"), [(1, [5]), (3, [5, 15, 20]), (9, [5, 15, 20, 35, 40, 45])]
+)
+def test_a_cut_leaves_only_what_is_sure_to_be_before_the_lost_frame(lost, left):
+    async def main():
+        await (cell := Cell()).write(1, 4)
+        cell.name(Span(LOG, 1, ENDLESS, seq=10))
+        cell.ledger.store.apply([], [Put(log_key(0, seq), b"") for seq in (5, 15, 35, 45)])
+        ledger = LedgerClient(cell.ledger, "operator", Process("operator"))
+        await cut_logs(ledger, {LOG: runs.without([(1, 4)], [(lost, lost)])}, shards=2)
+        found = await read_whole(ledger, [Range.prefix(log_prefix(0)), Range.key(sources_key(0))])
+        return [log_seq(key) for key, _ in found]
+
+    assert sim.run(main()) == left

@@ -73,11 +73,9 @@ class Frames:
         """Keep the frames that are needed now for `PIN_S`. A backup repeats this while it reads."""
         await self._from_majority(PinFrames())
 
-    async def is_writable(self) -> bool:
-        with suppress(FramesUnavailable):
-            await self._from_majority(DescribeFrames())
-            return True
-        return False
+    async def require_writable(self) -> None:
+        """Raise `FramesUnavailable` unless a majority answers and has room."""
+        await self._from_majority(DescribeFrames())
 
     async def state_of(self, name: str) -> JournalState:
         """Raises `FramesUnavailable`, as does the next."""

@@ -21,6 +21,7 @@ import msgspec
 from stoker.config import split_address
 from stoker.frames.messages import CopyFrames, FrameAnswer, FrameRequest, ReadPieces
 from stoker.limits import MIB
+from stoker.net.names import HostName
 
 MARK = b"\xb2"
 """Neither TLS, HTTP nor a connection to a blob server begins with it."""
@@ -140,8 +141,13 @@ class _Connection:
 
     async def _run(self, member: "RemoteFrames") -> None:
         (host, port), stream, transport = split_address(member.address), self._stream, None
+        connect = partial(self._loop.create_connection, asyncio.Protocol, port=port)
         try:
-            transport, _ = await self._loop.create_connection(lambda: stream, host, port)
+            transport, _ = await member.host_name.connect(connect, lambda made: made[0].abort())
+            transport.set_protocol(stream)
+            stream.connection_made(transport)
+            if transport.is_closing():
+                raise ConnectionResetError("it closed the connection")
             transport.write(MARK)
             if member.tls:
                 secured = self._loop.start_tls(
@@ -194,6 +200,7 @@ class RemoteFrames:
         belongs: Callable[[list[str]], bool],
     ) -> None:
         self.name, self.address, self.tls, self.belongs = name, address, tls, belongs
+        self.host_name = HostName(split_address(address)[0])
         self._connections: dict[bool, _Connection] = {}
 
     def send(self, request: FrameRequest) -> asyncio.Future[FrameAnswer]:

@@ -26,6 +26,8 @@ class Span(NamedTuple):
     first: int
     last: int
     """`ENDLESS` if it runs to the log's tip."""
+    seq: int = 0
+    """None of its pieces has a lower sequence number, so a cut before it can spare earlier keys."""
 
 
 class Sources(Struct, array_like=True, frozen=True):
@@ -66,8 +68,8 @@ def sources_in(items: Items) -> dict[int, Sources]:
 
 def runs_by_log(spans: Iterable[Span]) -> dict[str, Runs]:
     named = defaultdict[str, Runs](list)
-    for log, first, last in spans:
-        named[log].append((first, last))
+    for span in spans:
+        named[span.log].append((span.first, span.last))
     return {log: runs.union(its) for log, its in named.items()}
 
 

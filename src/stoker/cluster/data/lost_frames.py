@@ -83,27 +83,31 @@ async def cut_logs(ledger: Ledger, held: dict[str, Runs], shards: int) -> int:
     items, bound = await ledger.read([FRAME_KEYS, Range.prefix(binding_key(""))])
     tips, count = tips_in(items), 0
     for shard, sources in with_ends(sources_in(items), tips).items():
-        if (kept := _before_gap(sources.spans, held)) != sources.spans:
+        kept, broken = _before_gap(sources.spans, held)
+        if broken:
             for it in decode_bindings(bound):  # The log may no longer know of them.
                 if shard_of(it.session, shards) == shard:
                     await ledger.txn([], [Range.key(binding_key(it.session))])
-            await _cut(ledger, shard, Sources(kept, sources.trimmed), tips)
+            await _cut(ledger, shard, Sources(kept, sources.trimmed), broken.seq, tips)
             count += 1
     return count
 
 
-def _before_gap(spans: tuple[Span, ...], held: dict[str, Runs]) -> tuple[Span, ...]:
+def _before_gap(
+    spans: tuple[Span, ...], held: dict[str, Runs]
+) -> tuple[tuple[Span, ...], Span | None]:
+    """What comes before the first lost frame, and the span that it is in."""
     for count, span in enumerate(spans):
         for first_lost, _ in runs.without([(span.first, span.last)], held.get(span.log, [])):
             start = [span._replace(last=first_lost - 1)] if first_lost > span.first else []
-            return (*spans[:count], *start)
-    return spans
+            return (*spans[:count], *start), span
+    return spans, None
 
 
-async def _cut(ledger: Ledger, shard: int, kept: Sources, tips: dict[str, int]) -> None:
-    """Keys after the last piece that is kept go too, since they may be later than the gap."""
+async def _cut(ledger: Ledger, shard: int, kept: Sources, seq: int, tips: dict[str, int]) -> None:
+    """The gap is at `seq` or later, and after the last piece that is kept. Later keys go too."""
     pieces = (await whole_logs(ledger.frames, {}, {shard: kept}, tips))[shard]
-    after = log_key(shard, log_seq(pieces[-1][0]) + 1) if pieces else log_prefix(shard)
+    after = log_key(shard, max(seq, log_seq(pieces[-1][0]) + 1 if pieces else 0))
     before = await read_key(ledger, head_key(shard))
     old = decode_head(before)
     head = old.taken_by("") if old.state == "open" else old

@@ -53,7 +53,7 @@ from stoker.host.storage.records import (
     spilled_in,
 )
 from stoker.host.storage.slicing import Breathe
-from stoker.host.storage.sources import NO_SOURCES, ShardSources
+from stoker.host.storage.sources import ShardSources
 from stoker.host.storage.stored import Stored
 from stoker.host.storage.usage import UsageMeter
 from stoker.ledger.interface import Items, Put, Range, Write
@@ -301,8 +301,8 @@ class Compactor:
         copies = [Range.prefix(aside_prefix(number, id)) for id in copied]
         spans = (*copies, *pairwise([log_prefix(number), *ends]))
         trims = [BackgroundWrite([Range(*span)], BACKGROUND_WRITE_BYTES) for span in spans]
-        if ends and (sources := self._shard.log.sources) not in (None, NO_SOURCES):
-            assert sources is not None
+        sources = self._shard.log.sources
+        if ends and sources and (sources.spans or sources.trimmed):
             trims[len(copies) :] = trimming(trims[len(copies) :], sources, through)
         return trims
 

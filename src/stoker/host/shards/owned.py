@@ -38,8 +38,9 @@ class OwnedShards:
     ) -> None:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)
-        frame_log = ctx.cluster.frame_log
-        writer = FrameWriter(ctx.ledger, ctx.incarnation, ctx.counters) if frame_log else None
+        writer = None
+        if ctx.cluster.frame_log and ctx.cluster.ledgers:  # SQLite has no members to keep frames.
+            writer = FrameWriter(ctx.ledger, ctx.incarnation, ctx.counters, ctx.warnings)
         self.committer = Committer(
             ctx.ledger, ctx.errors, self._commit_tick, self._pause_s, runtime.after_commit, writer
         )

@@ -19,6 +19,8 @@ RETRY_S = 0.02
 OPEN_GAP_S = 0.5
 REST_S = 5.0
 """After a frame has found no majority. Each such frame delays a round by up to a second."""
+FAILURES_TO_WARN = 5
+"""In a row. A member starts its frame server only when it is first asked."""
 
 
 @dataclass(slots=True)
@@ -29,11 +31,14 @@ class OpenLog:
 
 
 class FrameWriter:
-    def __init__(self, ledger: Ledger, incarnation: str, counters: Counter[str]) -> None:
+    def __init__(
+        self, ledger: Ledger, incarnation: str, counters: Counter[str], warnings: dict[str, str]
+    ) -> None:
         self.log: OpenLog | None = None
         self._ledger = ledger
         self._names = (f"{incarnation}.{number}" for number in count(1))
-        self._counters = counters
+        self._counters, self._warnings = counters, warnings
+        self._failures = 0
         self._wanted = asyncio.Event()
         self._rest_s = 0.0
 
@@ -45,7 +50,7 @@ class FrameWriter:
         while True:
             await self._wanted.wait()
             await asyncio.sleep(self._rest_s)
-            if self.log is None and await self._ledger.frames.is_writable():
+            if self.log is None:
                 await self._open(next(self._names))
             self._rest_s = 0.0 if self.log else OPEN_GAP_S
             self._wanted.clear()
@@ -54,7 +59,10 @@ class FrameWriter:
         """It is never sent twice, since a late copy could open a log that has been closed."""
         puts = [open_put(name), tip_put(name, 0)]
         try:
+            await self._ledger.frames.require_writable()
             opened = await self._ledger.txn([], puts, [Range.key(FOUNDING_KEY)])
+        except FramesUnavailable as error:
+            return self._note_failure(error)
         except LedgerUnavailable:
             return
         history = dict(opened.reads[0]).get(FOUNDING_KEY, b"")
@@ -70,7 +78,8 @@ class FrameWriter:
         assert log is not None
         try:
             await self._ledger.frames.append(Frame(log.name, log.birth, log.tip + 1, pieces))
-        except FramesUnavailable:
+        except FramesUnavailable as error:
+            self._note_failure(error)
             self._counters["frames_unconfirmed"] += 1
             self._rest_s = REST_S
             return False
@@ -80,7 +89,15 @@ class FrameWriter:
         log.tip += 1
         self.log = log
         self._counters["frames"] += 1
+        if self._failures:
+            self._failures = 0
+            self._warnings.pop("frame log", None)
         return True
+
+    def _note_failure(self, error: FramesUnavailable) -> None:
+        self._failures += 1
+        if self._failures >= FAILURES_TO_WARN:
+            self._warnings["frame log"] = f"The last commits went to etcd as keys, because {error}."
 
     async def _move_tip(self, log: OpenLog, guards: list[Guard], writes: list[Write]) -> bool:
         tip = tip_put(log.name, log.tip + 1)

@@ -333,7 +333,7 @@ class ShardLog:
             elif write is not change:
                 writes.append(write)
         if piece:
-            is_joining, sources = sources.joined != log, sources.with_piece(log, number)
+            is_joining, sources = sources.joined != log, sources.with_piece(log, number, commit.seq)
             change = sources.write(self.shard) if is_joining else change
         writes += [change] if change else []
         return FramedCommit(piece, commit.guards[:1] if writes else [], writes, sources)
