@@ -18,7 +18,7 @@
 | `stoker up` stops the sandboxes first | Not built. It would serve only that command |
 | **Partings in the ledger** | Chosen. The order of the nodes and the timing no longer matter, and hosts need not stay |
 
-A backup that is taken before a host has committed a parting lacks that save.
+I first left partings out of backups, and a tester lost files by stopping every node, taking a backup and restoring it. A backup now has each parting whose binding still stands, with its blobs. It must leave the others out, since their blobs may have been freed.
 
 A setting for the 25 s was left out: `stoker drain` still serves calls of any length.
 

@@ -3,10 +3,18 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from stoker.protocol.bindings import PARTINGS
+from stoker import sim
+from stoker.blobs.names import name_blob
+from stoker.cluster.data.backup import back_up, restore
+from stoker.cluster.data.shape import SHAPE_KEY, Shape
+from stoker.ledger.interface import Put
+from stoker.protocol import stored
+from stoker.protocol.bindings import PARTINGS, Binding, Parting
+from stoker.protocol.outcomes import Holds, Saved
 from stoker.system.stopping import STOP_S
-from tests.host.rig import reach, simulated, turn
+from tests.host.rig import Parrot, reach, simulated, turn
 from tests.host.test_background_work import leave_memory, work_in_the_background
 from tests.host.test_directories import begin, ledger_items
 from tests.host.test_history_in_blobs import SWEPT_S
@@ -100,3 +108,24 @@ async def test_background_work_is_saved_though_nobody_takes_over(c, who, is_in_m
     assert await turn(session, "b") == ["a+b", 1] and not breaches
     await asyncio.sleep(60)
     assert not await ledger_items(c, PARTINGS)
+
+
+@pytest.mark.parametrize("shards", [1, 4])
+@simulated(shards=1)
+async def test_a_backup_of_a_stopped_cluster_has_its_last_saves(c, shards, tmp_path):
+    session, _ = await begin(c)
+    await turn(session, "a")
+    work_in_the_background(c)
+    for name in list(c.running):
+        await c.stop(name)
+    over = Saved("a", "b", Holds(0, added=(name_blob(0, "freed", b"").partition("/")[2],)))
+    stale = Parting(Binding("other~1", "box-0", "gone", 1), 0, (over,))
+    puts = {SHAPE_KEY: Shape(1, 1, 0), stale.key: stale}.items()
+    c.ledgers[0].store.apply([], [Put(key, stored.encode(value)) for key, value in puts])
+    await back_up([c.ledgers[0].store], 1, tmp_path / "backup")
+    copy = sim.SimCluster(replace(c.config, shards=shards), c.app, Parrot, seed=1)
+    await restore([copy.ledgers[0].store], copy.config, tmp_path / "backup")
+    async with copy:
+        session = copy.client(timeout_s=60).session(session.id)
+        session.cursor = 1
+        assert await turn(session, "b") == ["a+b", 1]

@@ -14,6 +14,7 @@ from msgspec import DecodeError, Struct
 from stoker.protocol import stored
 from stoker.protocol.outcomes import Saved
 
+BINDINGS = b"binding/"
 REVOCATIONS = b"revoked/"
 PARTINGS = b"directory/parting/"
 
@@ -35,7 +36,12 @@ class Parting(Struct, array_like=True, frozen=True):
 
     stored_format: ClassVar[int] = 6
     binding: Binding
+    shard: int
     saved: tuple[Saved, ...]
+
+    def blob_names(self) -> list[str]:
+        """They last for as long as the binding does, even if that has been revoked."""
+        return [f"{self.shard}/{name}" for each in self.saved for name in each.holds.added]
 
     @property
     def key(self) -> bytes:
@@ -43,7 +49,7 @@ class Parting(Struct, array_like=True, frozen=True):
 
 
 def binding_key(session: str) -> bytes:
-    return f"binding/{session}".encode()
+    return BINDINGS + session.encode()
 
 
 def revocations_prefix(incarnation: str) -> bytes:

@@ -215,7 +215,7 @@ class SandboxState:
 
     def partings(self) -> list[Parting]:
         quiet = (it for it in self._sessions.values() if it.saved and not _dying(it))
-        return [Parting(it.last, (*it.saved.values(),)) for it in quiet if it.last]
+        return [Parting(it.last, it.shard, (*it.saved.values(),)) for it in quiet if it.last]
 
     @property
     def has_bindings(self) -> bool:

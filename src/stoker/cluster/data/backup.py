@@ -5,6 +5,7 @@ import secrets
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator, Sequence, Set
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 from math import ceil
@@ -63,7 +64,14 @@ from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import DRAINING, LINEAGE, SETTINGS, TICKET_KEY, VERSION
 from stoker.protocol import stored
-from stoker.protocol.bindings import PARTINGS
+from stoker.protocol.bindings import (
+    BINDINGS,
+    PARTINGS,
+    REVOCATIONS,
+    Binding,
+    Parting,
+    decode_bindings,
+)
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in
 
@@ -75,7 +83,7 @@ _SHARD_RANGES_MAX = 64
 _SESSIONS = (Range.key(UPTIME_KEY), *map(Range.prefix, (HEADS, b"log/", b"row/")))
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY), Range.key(TURN_KEY))
 _WRITTEN = (*_STAMPS, *large_values.ranges(SERVED_WITH_KEY), Range.key(LINEAGE))
-_NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, *map(Range.prefix, (DRAINING, PARTINGS)))
+_NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
 """The restored cluster has nodes of its own, and the restore writes the rest anew."""
 
 
@@ -169,7 +177,7 @@ async def _pages(ledgers: Sequence[Ledger], shapes: list[Shape]) -> AsyncIterato
     cuts = [cut for n in firsts for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
     for position, (ledger, shape) in enumerate(zip(ledgers, shapes, strict=True)):
         here = dict.fromkeys(born_in(shape.position, shape.ledgers, shards), True)
-        async for items in with_logs_as_keys(ledger, snapshot(ledger, cuts)):
+        async for items in _with_live_partings(with_logs_as_keys(ledger, snapshot(ledger, cuts))):
             here |= {int(k[len(HEADS) :]): _is_open(v) for k, v in items if k.startswith(HEADS)}
             yield Page(position, [each for each in items if not _in(_STAMPS, each)])
         saved.update(shard for shard in here if here[shard])
@@ -179,6 +187,21 @@ async def _pages(ledgers: Sequence[Ledger], shapes: list[Shape]) -> AsyncIterato
             "nothing was saved. Use a file that has every cell"
         )
     await _require_every_cell(ledgers, shapes)
+
+
+async def _with_live_partings(pages: AsyncIterator[Items]) -> AsyncIterator[Items]:
+    """Leave out the partings whose bindings are over, since their blobs may be gone."""
+    partings, held = list[tuple[bytes, bytes]](), set[Binding]()
+    async for items in pages:
+        held.update(
+            decode_bindings(it for it in items if it[0].startswith((BINDINGS, REVOCATIONS)))
+        )
+        partings += (each for each in items if each[0].startswith(PARTINGS))
+        yield [each for each in items if not each[0].startswith(PARTINGS)]
+    for item in partings:
+        with suppress(DecodeError):
+            if stored.decode(item[1], Parting).binding in held:
+                yield [item]
 
 
 def _is_open(head: bytes) -> bool:

@@ -50,6 +50,7 @@ from stoker.host.storage.slicing import finish
 from stoker.ledger import large_values
 from stoker.ledger.interface import Items, Put
 from stoker.protocol import stored
+from stoker.protocol.bindings import PARTINGS, Parting
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in, shard_of
 
@@ -138,7 +139,7 @@ class _Splitter:
         for (kind, shard), items in groupby(read(), _kind_and_shard):
             if shard is None:
                 yield [
-                    (key, self._plan(value) if key == PLAN_KEY else value)
+                    (key, self._value(key, value))
                     for key, value in items
                     if not key.startswith((HEADS, INTENTS, SPARES_KEY))
                 ]
@@ -159,6 +160,15 @@ class _Splitter:
     def _place(self, id: str) -> int:
         self.marks.add(mark_of(id))
         return shard_of(id, self._shards)
+
+    def _value(self, key: bytes, value: bytes) -> bytes:
+        """Of a key that belongs to no shard."""
+        if key.startswith(PARTINGS):
+            parting = stored.decode(value, Parting)
+            shard = shard_of(parting.binding.session.rpartition("~")[0], self._shards)
+            self._rename(shard, parting.blob_names())
+            return stored.encode(replace(parting, shard=shard))
+        return self._plan(value) if key == PLAN_KEY else value
 
     def _plan(self, value: bytes) -> bytes:
         plan = stored.decode((entry := stored.decode(value, TableEntry)).value, CellPlan)

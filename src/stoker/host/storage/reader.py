@@ -15,6 +15,7 @@ from stoker.ledger.checksums import read_past_damage
 from stoker.ledger.interface import Items, Ledger
 from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
+from stoker.protocol.bindings import PARTINGS, Parting
 
 
 class SessionReader:
@@ -51,7 +52,7 @@ def blobs_named(key: bytes, value: bytes) -> list[str] | None:
             return list(stored.decode(value, Piece).blobs)
     except (DecodeError, ConfigError, IndexError, UnicodeDecodeError):
         return None
-    return []
+    return stored.decode(value, Parting).blob_names() if key.startswith(PARTINGS) else []
 
 
 async def blobs_needed(ledger: Ledger, items: Items) -> list[str]:
