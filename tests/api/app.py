@@ -95,3 +95,19 @@ async def chatter(system: str) -> None:
     chat = writer.chat(system, max_tokens=4)
     while True:
         await stoker.emit(await chat.ask(await stoker.receive(str)))
+
+
+@app.tool
+async def print_lines(lines: int, width: int) -> None:
+    for number in range(lines):
+        stoker.show(f"{number:{width}}\n")
+        await asyncio.sleep(0.02)
+
+
+@app.agent
+async def printer(lines: int, width: int, pause: bool = False) -> None:
+    await stoker.receive(Any)
+    await print_lines(lines, width)
+    if pause:
+        await stoker.receive(Any)
+    stoker.emit("printed")

@@ -146,3 +146,14 @@ async def test_a_page_from_another_origin_cannot_close_a_session(rig, page):
         async with page.expect_request("**/close"):
             await page.evaluate(close, f"{rig.url}/v1/sessions/s/close")
         assert (await session.status()).state != "closed"
+
+
+async def test_live_text_is_shown_until_an_event_replaces_it(rig, page):
+    async with AsyncClient(rig.url) as client:
+        session = await client.open("printer", {"lines": 5, "width": 1, "pause": True}, id="s")
+        async with page.expect_response("**/stream?*"):
+            await page.goto(f"{rig.url}/#/session/s?live")
+        await session.send(1)
+        await expect(page.locator("pre", has_text="0")).to_contain_text(["0 1 2 3 4"])
+        await session.send(2)
+        await expect(page.get_by_text("No call has any now.")).to_be_visible()

@@ -1,12 +1,15 @@
 """A viewer gets every word of an attempt once, whenever it comes and whatever fails."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
 import stoker
 from stoker.host.core import live
+from stoker.protocol import operations as op
 from stoker.protocol import requests as rq
+from tests.cells.test_tokens import OPERATORS, endings, send
 from tests.host.rig import crash_hosts
 from tests.host.test_deposed import id_on
 from tests.live.rig import WORD_S, Viewer, reply_to, simulated
@@ -186,3 +189,21 @@ async def test_a_call_that_nobody_watched_leaves_no_partial_reply(c):
     await asyncio.sleep(2)
     await session.send(True)
     assert (await session.next_event()).value == ["", "cancelled"]
+
+
+@endings
+@pytest.mark.parametrize("name", ["host-0", "host-1"])
+@simulated(hosts=2, shards=1, tenants=OPERATORS)
+async def test_no_text_follows_the_end_of_a_viewers_token(c, change, name):
+    session, pushed = await c.user.open("team", {"counts": [[400]]}), []
+    reading = rq.ReadEvents(session.id, None, 0, 30, "", listener=pushed.append)
+    poll = asyncio.create_task(send(c.hosts[name], "ended", reading))
+    await session.send(True)
+    await asyncio.sleep(2)
+    other, owner = sorted(c.hosts.values(), key=lambda host: 0 in host.shards)
+    with patch.object(owner._ctx.tenants, "hear"):  # Only the ledger can tell it.
+        await send(other, "kept", op.SetTenant("ended", op.TenantChange(**change)))
+        count = len(pushed)
+        with pytest.raises(stoker.Unauthorized):
+            await asyncio.wait_for(poll, 1)
+    assert len(pushed) == count > 20

@@ -83,6 +83,7 @@ function route() {
   const [path, query] = location.hash.slice(2).split("?");
   const [name, id] = path.split("/");
   const options = new URLSearchParams(query);
+  view?.close?.();
   if (name === "session" && id) view = sessionView(id, options, draw);
   else if (name === "usage") view = usageView(options);
   else view = name === "sessions" ? sessionsView(options) : overviewView(options);

@@ -2,6 +2,7 @@
 
 import { h, tip } from "./dom.js";
 import { indent, parseSparingValues } from "./json.js";
+import { LiveText } from "./live.js";
 import { badge, card, count, duration, facts, percent, table, tabs } from "./parts.js";
 import { PARTS, Timeline } from "./timeline.js";
 
@@ -13,7 +14,7 @@ const CARD_MARGINS_PX = 84;
 export function sessionView(id, options, redraw) {
   const timeline = new Timeline(redraw);
   const chosen = new URLSearchParams({ turn: options.get("turn") ?? 0 });
-  let status, turn, more, latest, chats, questions;
+  let status, turn, more, latest, chats, questions, live;
   return {
     async load(get) {
       const shown = status?.generation;
@@ -24,6 +25,11 @@ export function sessionView(id, options, redraw) {
         chats ??= (await get(`sessions/${id}/chats?${after}`)).events; // Each read may be a replay.
       }
       if (status.generation !== shown) latest = undefined;
+      if (options.has("live") && status.generation !== shown && !this.isClosed) {
+        const from = { tokens: 1, after: status.events, generation: status.generation };
+        live?.close();
+        live = new LiveText(`sessions/${id}/stream?${new URLSearchParams(from)}`, redraw);
+      }
       const asked = `sessions/${id}/questions?generation=${status.generation}`;
       questions = status.questions?.length ? (await get(asked, parseSparingValues)).events : [];
       timeline.show(turn);
@@ -39,10 +45,11 @@ export function sessionView(id, options, redraw) {
       (status.unhandled ?? []).map(unhandled),
       card(
         `Turn ${count(turn.number)}, ${moment(turn.began_at)}`,
-        turnLinks(id, turn.number, more.first_turn, status.turns, Boolean(chats)),
+        turnLinks(id, turn.number, more.first_turn, status.turns, Boolean(chats), Boolean(live)),
         h("p.why", turn.why),
         turn.futures.length > 0 && breakdown(turn.critical),
       ),
+      live?.render(),
       chats && chatCards(id, chats),
       turn.futures.length > 0 && [
         card("Timeline", timeline.controls(), timeline.render(width - CARD_MARGINS_PX), legend()),
@@ -58,6 +65,10 @@ export function sessionView(id, options, redraw) {
         status.result !== "null" &&
         card("Result", "", excerpt(status.result)),
     ],
+    close() {
+      this.isClosed = true;
+      live?.close();
+    },
     on(event) {
       const future = timeline.on(event);
       tip(event, future && futureTip(future));
@@ -67,13 +78,14 @@ export function sessionView(id, options, redraw) {
 
 const moment = (at) => new Date(at * 1000).toLocaleString();
 
-const turnLinks = (id, number, first, last, withChats) =>
+const turnLinks = (id, number, first, last, withChats, isLive) =>
   tabs(
     [
       number > first && ["earlier", `#/session/${id}?turn=${number - 1}`, false],
       number < last && ["later", `#/session/${id}?turn=${number + 1}`, false],
-      ["latest", `#/session/${id}`, number === last && !withChats],
+      ["latest", `#/session/${id}`, number === last && !withChats && !isLive],
       ["chats", `#/session/${id}?chats`, withChats],
+      ["live text", `#/session/${id}?live`, isLive],
     ].filter(Boolean),
   );
 
