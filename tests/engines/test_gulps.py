@@ -90,7 +90,7 @@ def test_an_echo_that_breaks_off_takes_no_event_with_it():
 
 
 async def test_a_reply_ends_at_once_though_its_stream_is_read_on_a_tick(monkeypatch):
-    monkeypatch.setattr(gulps, "TICK_S", 3600)
+    monkeypatch.setattr(gulps._Gulps, "await_tick", lambda _: None)
     begun, shown = asyncio.Event(), []
 
     async def answer(request):

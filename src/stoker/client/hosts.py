@@ -5,6 +5,7 @@ outstanding is probed, once for all of them: 10,000 waiting sessions cost two pr
 """
 
 import asyncio
+import weakref
 from collections.abc import Awaitable
 from contextlib import suppress
 from typing import TypeVar
@@ -39,7 +40,8 @@ class Attempt:
         self.host = host
         self.wait_s = wait_s
         self.silence_s = silence_s
-        self.transfer = TransferProgress(lambda: host.long.setdefault(self))
+        same = weakref.ref(self)  # A stream makes one for each batch, so it must leave no cycle.
+        self.transfer = TransferProgress(lambda: (it := same()) and host.long.setdefault(it))
         self.moved_at = host.ticks
         self.moving_ticks = 0
         self.timeout = asyncio.timeout_at(min(deadline_s, _now() + wait_s + ATTEMPT_S))

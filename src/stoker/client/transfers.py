@@ -16,7 +16,7 @@ class TransferProgress:
 
     __slots__ = ("_on_long", "_packets", "_transport", "copies")
 
-    def __init__(self, on_long: Callable[[], None] = lambda: None) -> None:
+    def __init__(self, on_long: Callable[[], object] = lambda: None) -> None:
         self._on_long = on_long
         self._transport: asyncio.Transport | None = None
         self._packets = 0

@@ -36,6 +36,7 @@ from stoker.engines.failures import (
     from_status,
     refuses_salt,
 )
+from stoker.engines.gulps import Pace
 from stoker.engines.http import Exchange, HttpResponse, ReplyTooLarge
 from stoker.engines.repairs import Repairs
 from stoker.engines.replies import ReplyReader
@@ -201,10 +202,13 @@ class ChatCall(asyncio.Future[Result]):
         self._start_timer()
         self._sent_name = adapter.model_name
         self._salted = not completion.cache_salt or adapter.salts(self._quirks)
-        feed = None
+        feed = pace = None
         if reply:
             feed = partial(self._feed, reply) if adapter.doubts_model else reply.feed_events
-        self._exchange = Exchange(self._on_outcome, feed, completion.is_watched if reply else None)
+            pace = completion.is_watched and Pace(
+                completion.chat.partition("/")[0], completion.is_watched
+            )
+        self._exchange = Exchange(self._on_outcome, feed, pace)
         self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)
 
     def _feed(self, reply: ReplyReader, data: bytes) -> bool:

@@ -11,17 +11,30 @@ tool's arguments if tokens come together, and its list of tokens would not show 
 import asyncio
 import os
 import socket
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Protocol
 from weakref import WeakKeyDictionary
 
-TICK_S, GROUPS = 0.02, 3
-"""One group is read at each tick, so a watched stream is read every 60 ms."""
+from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+
+from stoker.protocol.live import TICK_S
+
+GROUPS = 3
+"""One group of sessions is read at each tick, so a watched stream is read every 60 ms."""
 UNWATCHED_ROUNDS = 8
 """A stream that nobody watches is read once in so many rounds."""
 GATHERED_BYTES = 48 << 10
 _READ_BYTES = 64 << 10
+
+
+class Pace(Struct, frozen=True, gc=False):
+    """When a stream is read."""
+
+    session: str
+    is_watched: Callable[[], bool]
 
 
 class Stream(Protocol):
@@ -37,17 +50,21 @@ class _Gulps:
     def __init__(self) -> None:
         self.groups: list[_Group] = [{} for _ in range(GROUPS)]
         self.is_ticking = False
-        self._ticks = 0
+        self._tick = int(time.time() / TICK_S)
 
-    def tick(self, due_s: float) -> None:
-        loop = asyncio.get_running_loop()
-        self.is_ticking = any(self.groups)
+    def await_tick(self) -> None:
+        """A node that is late leaves out whole rounds, so that each group still has its turn."""
+        ticks = time.time() / TICK_S
+        self._tick += 1
+        if abs(behind := ticks - self._tick) > GROUPS:
+            self._tick += int(behind // GROUPS) * GROUPS
+        asyncio.get_running_loop().call_later((self._tick - ticks) * TICK_S, self._on_tick)
+
+    def _on_tick(self) -> None:
+        rounds, number = divmod(self._tick, GROUPS)
+        group, self.is_ticking = self.groups[number], any(self.groups)
         if self.is_ticking:
-            due_s = max(due_s + TICK_S, loop.time())
-            loop.call_at(due_s, self.tick, due_s)
-        self._ticks += 1
-        rounds, number = divmod(self._ticks, GROUPS)
-        group = self.groups[number]
+            self.await_tick()
         for stream, (descriptor, is_watched) in list(group.items()):
             is_due = is_watched() or not (rounds + descriptor) % UNWATCHED_ROUNDS
             if not (is_due and stream in group):
@@ -66,17 +83,15 @@ class _Gulps:
 _OF_LOOP = WeakKeyDictionary[asyncio.AbstractEventLoop, _Gulps]()
 
 
-def begin_gulps(
-    stream: Stream, tcp: socket.socket, is_watched: Callable[[], bool]
-) -> Callable[[], object]:
+def begin_gulps(stream: Stream, tcp: socket.socket, pace: Pace) -> Callable[[], object]:
     """Returns what ends them. It must be called before the socket is closed."""
     loop = asyncio.get_running_loop()
     gulps = _OF_LOOP.get(loop) or _OF_LOOP.setdefault(loop, _Gulps())
-    group = min(gulps.groups, key=len)
+    group = gulps.groups[xxh3_64_intdigest(pace.session.encode()) % GROUPS]
     with suppress(OSError):  # It may be closed already.
         tcp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, GATHERED_BYTES)
-        group[stream] = tcp.fileno(), is_watched
+        group[stream] = tcp.fileno(), pace.is_watched
     if not gulps.is_ticking:
         gulps.is_ticking = True
-        loop.call_later(TICK_S, gulps.tick, loop.time() + TICK_S)
+        gulps.await_tick()
     return lambda: group.pop(stream, None)

@@ -20,7 +20,7 @@ from yarl import URL
 
 from stoker import limits
 from stoker.engines.failures import BAD_REPLY, EngineError
-from stoker.engines.gulps import begin_gulps
+from stoker.engines.gulps import Pace, begin_gulps
 from stoker.net.names import HostName
 from stoker.protocol.outcomes import Retry
 
@@ -61,8 +61,8 @@ class Exchange(Struct, eq=False):
 
     done: Callable[[HttpResponse | Exception], None]
     listener: Listener | None
-    is_watched: Callable[[], bool] | None = None
-    """With this, a stream may be read in gulps, and in fewer while it says False."""
+    pace: Pace | None = None
+    """With this, a stream may be read in gulps."""
     sent: bool = False
     connecting: asyncio.Task[None] | None = None
     connection: "_HttpConnection | None" = None
@@ -153,7 +153,7 @@ class _HttpConnection(asyncio.Protocol):
             outcome = error.with_traceback(None)  # which would refer to this frame, in a cycle
         if outcome is not None and self._exchange is exchange:
             whole = type(outcome) is HttpResponse and not self.transport.get_write_buffer_size()
-            self.end(reusable=whole and self._keep_alive and not exchange.is_watched)
+            self.end(reusable=whole and self._keep_alive and not exchange.pace)
             exchange.done(outcome)
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -207,9 +207,9 @@ class _HttpConnection(asyncio.Protocol):
             piece = b"".join(self._pieces)
             self._pieces.clear()
             may_wait = listener(piece) and not (self._end_gulps or self._keep_alive)
-            if may_wait and exchange.is_watched and self._exchange is exchange:
+            if may_wait and exchange.pace and self._exchange is exchange:
                 tcp = self.transport.get_extra_info("socket")
-                self._end_gulps = begin_gulps(self, tcp, exchange.is_watched)
+                self._end_gulps = begin_gulps(self, tcp, exchange.pace)
         return self._response() if self._complete else None
 
     def _inflate_from(self, start: int, most: int) -> None:
@@ -258,8 +258,8 @@ class HttpClient:
         if (
             self._base.scheme == "https"
         ):  # A handshake for each call would cost more than gulps save.
-            exchange.is_watched = None
-        elif exchange.is_watched:
+            exchange.pace = None
+        elif exchange.pace:
             lines += b"Connection: close\r\n"
         head = b"%b %b/%b HTTP/1.1\r\n%b%b\r\nContent-Length: %d\r\n\r\n" % (
             b"POST" if body else b"GET", self._prefix, path, lines, self._headers,

@@ -24,6 +24,9 @@ Position = tuple[int, int]
 """An offset in characters, and the checksum of all that comes before it."""
 START: Position = 0, 0
 
+TICK_S = 0.02
+"""Controllers read streams at the multiples of this on the wall clock, and owners push half a tick
+later. So a session's calls share one write to each viewer. Clocks that disagree cost a tick."""
 REPLY_CHARS_MAX, OUTPUT_CHARS_MAX = 1_000_000, 256_000
 """Of a model's reply, and of a tool's output. Past this, the older half is forgotten."""
 _PIECES_MAX = 1024

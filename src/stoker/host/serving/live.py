@@ -24,14 +24,14 @@ from stoker.host.shards.shard import Shard
 from stoker.host.storage.records import Row
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
-from stoker.protocol.live import START, Position
+from stoker.protocol.live import START, TICK_S, Position
 from stoker.protocol.outcomes import OK
 
-PUSH_S = 0.02
-"""The least time between a host's pushes. Each confirms its viewers' tokens with one read."""
 PUSHED_CHARS_MAX = 16_000
 """More text goes in the poll's reply, for which the viewer's host makes room first."""
 UPDATE_CHARS_MAX = 4 * MIB
+_EARLY_S = 0.001
+"""A timer may ring this early, and must not then be set for the same tick."""
 VIEWERS_AT_ONCE = 128
 """Of one session, in one push. With more, each gets its text less often, in larger pieces."""
 
@@ -104,7 +104,7 @@ class LivePusher:
     def __init__(
         self, ctx: NodeContext, runtime: Runtime, catch_up: Callable[[], Awaitable[None]]
     ) -> None:
-        self._endpoint, self._tenants = ctx.endpoint, ctx.tenants
+        self._endpoint, self._tenants, self._wall = ctx.endpoint, ctx.tenants, ctx.wall
         self._rt, self._live = runtime, runtime.live
         self._catch_up = catch_up
         self._listeners: dict[int, Callable[[rq.LiveUpdate], None]] = {}
@@ -182,16 +182,13 @@ class LivePusher:
         return [_from_journal(session, future) for future in over]
 
     async def run(self) -> None:
-        stirred, now = self._rt.text_stirred, self._rt.now
+        stirred = self._rt.text_stirred
         while True:
             await stirred.wait()
+            await asyncio.sleep((TICK_S / 2 - self._wall() - _EARLY_S) % TICK_S + _EARLY_S)
             stirred.clear()
-            began_s = now()
             if updates := self._collect():
                 await self._push(updates)
-                await asyncio.sleep(began_s + PUSH_S - now())
-            elif self._owed:
-                await asyncio.sleep(PUSH_S)
             if self._owed:
                 stirred.set()
 
