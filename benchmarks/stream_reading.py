@@ -29,7 +29,11 @@ def event(delta: dict, count: int) -> bytes:
         "created": 1_800_000_000,
         "model": "coder",
         "choices": [choice | {"token_ids": [1000 + count]}],
-        "usage": {"prompt_tokens": 20000, "total_tokens": 20000 + count, "completion_tokens": count},
+        "usage": {
+            "prompt_tokens": 20000,
+            "total_tokens": 20000 + count,
+            "completion_tokens": count,
+        },
         "kv_transfer_params": None,
     }
     return b"data: %b\n\n" % json.dumps(fields, separators=(",", ":")).encode()

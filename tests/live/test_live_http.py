@@ -39,7 +39,9 @@ async def test_a_stream_resumes_from_the_id_of_its_last_piece(rig):
         await client.open("printer", {"lines": 40, "width": 3}, id="s", stream=True)
         while event is None:
             async with http.get("/v1/sessions/s/stream?tokens=1", headers=headers) as response:
-                await (await client.open("printer", {"lines": 40, "width": 3}, id="s")).send(1, id="m")
+                await (await client.open("printer", {"lines": 40, "width": 3}, id="s")).send(
+                    1, id="m"
+                )
                 while (frame := await response.content.readuntil(b"\n\n")).startswith(b":"):
                     pass
             fields = dict(line.split(": ", 1) for line in frame.decode().strip().split("\n"))

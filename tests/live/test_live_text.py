@@ -30,7 +30,7 @@ def characters(deltas):
 
 
 def text_of(deltas, chars_max=10**6):
-    text = LiveText(chars_max)
+    text = LiveText(START, chars_max)
     for delta in deltas:
         text.append(delta)
     return text
@@ -60,7 +60,7 @@ def test_a_tool_call_with_another_id_is_another_text():
 @pytest.mark.parametrize("seed", range(20))
 def test_a_copy_stays_a_start_of_the_text_through_repeats_and_gaps(seed):
     rng = Random(seed)
-    deltas, copy = draw(rng, 40), LiveText(10**6)
+    deltas, copy = draw(rng, 40), LiveText()
     sent = [(text_of(deltas[:at]).end, delta) for at, delta in enumerate(deltas)]
     for at in range(len(sent)):
         for position, delta in rng.choices(sent[max(at - 3, 0) : at + 2], k=2):

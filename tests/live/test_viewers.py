@@ -201,7 +201,9 @@ async def test_no_text_follows_the_end_of_a_viewers_token(c, change, name):
     await session.send(True)
     await asyncio.sleep(2)
     other, owner = sorted(c.hosts.values(), key=lambda host: 0 in host.shards)
-    with patch.object(owner._ctx.tenants, "hear"):  # Only the ledger can tell it.
+    with patch.object(
+        owner._operations, "answer", return_value=op.TenantList([])
+    ):  # It is not told.
         await send(other, "kept", op.SetTenant("ended", op.TenantChange(**change)))
         count = len(pushed)
         with pytest.raises(stoker.Unauthorized):

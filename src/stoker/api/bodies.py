@@ -72,7 +72,8 @@ class Status(Struct, gc=False):
 class Emitted(Struct, gc=False):
     """A value that the session emitted. Sequence numbers start at 1 and have no gaps.
     `notes` say what its JSON cannot, such as a time's zone. If it is a question, `schema` is
-    the JSON Schema of the answer, and `closed` is true once it is answered or withdrawn."""
+    the JSON Schema of the answer, and `closed` is true once it is answered or withdrawn.
+    On a stream with live text, `replaces` has the futures whose text it takes the place of."""
 
     seq: int
     at: float
@@ -80,6 +81,7 @@ class Emitted(Struct, gc=False):
     notes: Raw | UnsetType = UNSET
     schema: Raw | UnsetType = UNSET
     closed: bool | UnsetType = UNSET
+    replaces: list[str] | UnsetType = UNSET
 
 
 class EventPage(Struct, gc=False):
@@ -221,6 +223,7 @@ def present_events(reply: requests.Events) -> list[Emitted]:
             *_present_output(it.value),
             Raw(it.schema) if it.schema else UNSET,
             it.closed or UNSET,
+            it.replaces.split(",") if reply.live and it.replaces else UNSET,
         )
         for it in reply.events
     ]

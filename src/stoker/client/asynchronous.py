@@ -74,6 +74,12 @@ class Event(Generic[T]):
     seq: int
     at: float
     value: T
+    replaces: tuple[str, ...] = field(default=(), compare=False, repr=False, kw_only=True)
+    """From `stream`: the calls that have ended since its agent's last event."""
+
+    def covers(self, future: str) -> bool:
+        """Whether it replaces that future's live text. A child agent stands for all its calls."""
+        return any(f"{future}.".startswith(f"{each}.") for each in self.replaces)
 
 
 @dataclass(frozen=True, slots=True)
@@ -547,11 +553,11 @@ class AsyncSession:
 
 def _read_event(emitted: Emitted, returns: type[T]) -> Event[T]:
     value = _decode(f"event {emitted.seq}", emitted.value, emitted.notes, returns)
+    seq, at, replaces = emitted.seq, emitted.at, tuple(emitted.replaces or ())
     if isinstance(emitted.schema, Raw):
-        return Question(
-            emitted.seq, emitted.at, value, json.decode(emitted.schema), emitted.closed is True
-        )
-    return Event(emitted.seq, emitted.at, value)
+        schema = json.decode(emitted.schema)
+        return Question(seq, at, value, schema, emitted.closed is True, replaces=replaces)
+    return Event(seq, at, value, replaces=replaces)
 
 
 def _waits_within(timeout_s: float) -> Iterator[float]:

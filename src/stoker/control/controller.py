@@ -23,7 +23,7 @@ from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
 from stoker.protocol.deltas import Delta
-from stoker.protocol.live import OUTPUT_CHARS_MAX, REPLY_CHARS_MAX, START, LiveText, after
+from stoker.protocol.live import START, LiveText, after
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import COPY_ATTEMPT, Offer, OfferAnswer
 from stoker.protocol.outcomes import OK, Result, Suspicion
@@ -128,7 +128,7 @@ class Controller:
     def on_follow(self, follow: Follow) -> None:
         if (step := self._steps.get(follow.key)) is None:
             return
-        run, text = step.run, step.text or LiveText(0)
+        run, text = step.run, step.text or LiveText()
         if step.phase is RUNNING and step.chat and follow.may_repeat and not run.work.stream:
             self._outbox.append(StreamJob(run))
         run.watched = run.work.stream = True
@@ -231,7 +231,7 @@ class Controller:
         if (step := self._running(run)) is None:
             return
         if (text := step.text) is None:
-            text = step.text = LiveText(REPLY_CHARS_MAX if step.chat else OUTPUT_CHARS_MAX)
+            text = step.text = LiveText()
         if run.watched:
             self._show(run, Tokens(run.key, step.attempt, text.end[0], delta, text.end[1]))
         text.append(delta)

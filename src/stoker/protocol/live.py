@@ -27,8 +27,8 @@ START: Position = 0, 0
 TICK_S = 0.02
 """Controllers read streams at the multiples of this on the wall clock, and owners push half a tick
 later. So a session's calls share one write to each viewer. Clocks that disagree cost a tick."""
-REPLY_CHARS_MAX, OUTPUT_CHARS_MAX = 1_000_000, 256_000
-"""Of a model's reply, and of a tool's output. Past this, the older half is forgotten."""
+TEXT_CHARS_MAX = 1_000_000
+"""Past this, the older half of a call's text is forgotten."""
 _PIECES_MAX = 1024
 
 
@@ -65,7 +65,7 @@ class LiveText:
     __slots__ = ("_chars_max", "_pieces", "_pieces_max", "_positions", "end")
     end: Position
 
-    def __init__(self, chars_max: int, start: Position = START) -> None:
+    def __init__(self, start: Position = START, chars_max: int = TEXT_CHARS_MAX) -> None:
         self._chars_max = chars_max
         self._become(start, [])
 

@@ -286,6 +286,8 @@ class SessionEvent(Struct):
     """If it is a question: the JSON Schema of its answer."""
     closed: bool = False
     """It is a question that has been answered or withdrawn."""
+    replaces: str = ""
+    """The ids of the futures whose live text it replaces, with commas between."""
 
 
 class Provisional(Struct, omit_defaults=True, gc=False):
@@ -509,7 +511,7 @@ def value_bytes(reply: Reply) -> int:
     if isinstance(reply, Events):
         size = value_bytes(reply.status)
         for event in reply.events:
-            size += len(event.value) + len(event.schema) + _ITEM_BYTES
+            size += len(event.value) + len(event.schema) + 2 * len(event.replaces) + _ITEM_BYTES
         if live := reply.live:
             size += live.chars + _ITEM_BYTES * len(live.pieces)
         return size

@@ -16,7 +16,7 @@ from stoker.host.core.effects import Outbox, SendToNode, TextStirred
 from stoker.host.core.state import SENT, HostState, SessionState, ShardState, StepState
 from stoker.limits import SESSION_BYTES_MAX
 from stoker.protocol.deltas import Reasoning, ToolDelta, text_in
-from stoker.protocol.live import OUTPUT_CHARS_MAX, REPLY_CHARS_MAX, START, LiveText
+from stoker.protocol.live import START, LiveText
 from stoker.protocol.outcomes import OK
 from stoker.protocol.steps import Follow, Tokens
 
@@ -51,7 +51,7 @@ class LiveCall:
 
     def current_text(self) -> LiveText | None:
         if self.reply:
-            self.text = self.text or LiveText(REPLY_CHARS_MAX)
+            self.text = self.text or LiveText()
             self.text.complete(json.decode(self.reply))
             self.reply = b""
         return self.text
@@ -144,7 +144,7 @@ class LiveTexts:
                 if call not in self._asked_s:
                     self._ask(call)
                 return
-            call.text = LiveText(OUTPUT_CHARS_MAX if call.tool else REPLY_CHARS_MAX, position)
+            call.text = LiveText(position)
             call.text.append(delta or "")
             call.attempt = tokens.attempt
         if self._asked_s:
@@ -170,7 +170,7 @@ class LiveTexts:
             if result.status is OK:
                 call.reply = result.value
             else:
-                call.text = LiveText(REPLY_CHARS_MAX)
+                call.text = LiveText()
         self._ends += 1
         call.number, audience = self.last_number(session.shard), self._audience(session.uid)
         audience.ended.append(call)

@@ -92,11 +92,12 @@ def messages_after(session: SessionState, after: int) -> Iterator[SessionEvent]:
 def event_of(history: History, seq: int, old: OldEvents | None = None) -> SessionEvent:
     asked = history.questions.get(seq)
     if old and seq in old:
-        at, value = old[seq].at, old[seq].value
+        at, value, replaces = old[seq].at, old[seq].value, old[seq].replaces
     else:
         at, value = history.events[seq - history.events_before - 1]
+        replaces = history.replaced.get(seq, "")
     schema = asked.schema if asked else history.asked.get(seq, b"")
-    return SessionEvent(seq, at, value, schema, closed=bool(schema) and asked is None)
+    return SessionEvent(seq, at, value, schema, bool(schema) and asked is None, replaces)
 
 
 def as_output(message: bytes) -> bytes:
