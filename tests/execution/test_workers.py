@@ -298,6 +298,16 @@ async def test_a_host_makes_copies_and_passed_chats_from_what_it_has(core, keeps
     assert ("forker" in core.executor.pool.chat_readers) == keeps_text
 
 
+async def test_an_agent_whose_replay_is_slow_is_named(core):
+    journal = await core.play(core.start("thinker", step_s=0.0, steps=4))
+    await core.settled(core.start("thinker", journal, step_s=0.0, steps=4))
+    assert not core.executor.warnings()
+    await core.settled(core.start("thinker", journal, step_s=0.6, steps=4))
+    while not core.executor.warnings():  # noqa: ASYNC110
+        await asyncio.sleep(0.01)
+    assert core.executor.warnings()[0].startswith("The agent thinker takes")
+
+
 async def test_a_worker_that_dies_inside_a_fan_out_repeats_and_loses_no_call(core):
     def kill_once(event):
         if len(core.events) == 3:

@@ -40,6 +40,8 @@ def release(fixed=False, version="1", previous=()):
     async def main(chat: stoker.Chat | None = None, tally: Tally | None = None) -> None:
         chat, tally = chat or model.chat(), tally or Tally()
         text = await stoker.receive(str)
+        if text == "early" and not fixed:
+            raise KeyError("early")
         answer = f"{await chat.ask(text)} {await tally.add()}"
         if text == "quit":
             await quitter()
@@ -94,6 +96,17 @@ async def test_it_parks_with_its_traceback_and_goes_on_with_a_fix(c):
         await crash_hosts(c)
     await deploy(c, release(fixed=True))
     assert [(await session.next_event()).value for _ in "ab"] == ["3:bug 2", "5:b 3"]
+
+
+@pytest.mark.parametrize("keeps_old", [False, True])
+@simulated()
+async def test_a_turn_that_has_made_no_call_goes_on_in_a_new_version(c, keeps_old):
+    session = await after_a_turn(c)
+    await session.send("early")
+    await reach_state(session, "parked")
+    await deploy(c, release(True, "2", [release()] * keeps_old))
+    assert (await session.next_event()).value == "3:early 2"
+    assert await turn(session, "b") == "5:b 3"
 
 
 @simulated()

@@ -1,17 +1,20 @@
 """A restart carries chats and objects, writes little, and lets a session take new code."""
 
 import asyncio
+import warnings
 from collections import Counter
 from functools import wraps
 
 import pytest
 
 import stoker
+from stoker.cluster.data.sessions import LiveSession
+from stoker.cluster.upgrade import check_sessions
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.proposals import Proposals
 from stoker.host.storage.history import weight
 from stoker.host.storage.records import Restarted
-from tests.host.rig import crash_hosts, noise, reach_state, simulated, stored_bytes, turn
+from tests.host.rig import crash_hosts, make_app, noise, reach_state, simulated, stored_bytes, turn
 from tests.host.test_shipping import broken, deploy
 
 SIZE = 4000
@@ -178,6 +181,8 @@ async def test_a_session_moves_only_once_every_node_has_the_version(c):
     newer = release(c.runs, "2", [release(c.runs)], step=10)
     await deploy(c, newer, [*hosts, *others[1:]])
     assert await turn(session, "b") == "6:b 2"
+    await asyncio.sleep(1)
+    assert (await c.user.overview()).old_versions == {"1": (0, 1)}
     await deploy(c, newer, others[:1])
     assert await turn(session, "c") == "9:c 12"
 
@@ -241,6 +246,40 @@ async def test_a_version_that_would_end_a_waiting_session_parks_it_until_a_rollb
         await crash_hosts(c)
     await deploy(c, release(c.runs))
     assert (await session.next_event()).value == "6:b 2"
+
+
+@simulated()
+async def test_the_upgrade_check_says_when_a_version_can_be_dropped(c):
+    session = await opened(c)
+    await turn(session, "a")
+    fresh = await c.user.open("main")
+    await asyncio.sleep(1)
+    shards = (shard for host in c.hosts.values() for shard in host._rt.shards.values())
+    live = {
+        key: LiveSession(key, each.history, True)
+        for shard in shards
+        for key, each in shard.sessions.items()
+    }
+    restarted = [each for key, each in live.items() if fresh.id not in key]
+    newer = release(c.runs, "2", [release(c.runs)])
+    assert check_sessions(live.values(), newer).needed_by == {"1": 1}
+    assert check_sessions(restarted, newer).needed_by == {"1": 0}
+    assert not check_sessions(restarted, release(c.runs, "2")).would_park
+    pinning = release(c.runs, "2", upgrade_at_restart=False)
+    assert "upgrade_at_restart" in check_sessions(restarted, pinning).would_park[0].reason
+
+
+def test_a_rehearsal_names_an_agent_whose_replay_grows_slow(rehearse, monkeypatch):
+    monkeypatch.setattr("stoker.testing.host.SLOW_REPLAY_S", 0.0)
+    app = make_app(Counter())
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        session = rehearse(app, "talker", {"shed": True}, models={"model": lambda _: "ok"})
+        for message in "abc":
+            session.send(message)
+    (session := rehearse(app, "mirror")).send("a")
+    with pytest.warns(UserWarning, match="The agent mirror takes"):
+        session.send("b")
 
 
 def test_a_rehearsal_carries_chats_and_objects(rehearse):

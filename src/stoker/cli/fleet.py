@@ -61,6 +61,10 @@ def _echo_figures(overview: Overview) -> None:
         "app": f"{overview.app}, version {overview.version}; agents: {', '.join(overview.agents)}",
         "policy": f"{overview.policy}; global controller: {overview.global_controller or 'none'}",
         "sessions": ", ".join(sessions) or "none",
+        **{
+            f"version {version}": f"{running:,} in the middle of a run, {resting:,} between turns"
+            for version, (running, resting) in overview.old_versions.items()
+        },
         "work": f"{overview.steps_per_s:,.0f} steps/s, {overview.pending_futures:,} pending",
         "admission": f"{admission.waiting:,} in line, {admission.admitted_per_s:,.1f} admitted/s, "
         f"{admission.refused_per_s:,.1f} refused/s{rate}",

@@ -48,4 +48,9 @@ def check(source: Path, app: str, as_json: bool) -> None:
         echo(
             f"{len(findings.would_park):,} of {counted(findings.live, 'live session')} would park."
         )
+        for version, count in findings.needed_by.items():
+            needs = (
+                f"{counted(count, 'session')} would stay on it" if count else "it can be dropped"
+            )
+            echo(f"Version {version}: {needs}.")
     sys.exit(bool(findings.would_park))

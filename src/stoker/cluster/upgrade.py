@@ -3,6 +3,7 @@
 import asyncio
 import tempfile
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
@@ -13,9 +14,10 @@ from stoker.cluster.data import backup
 from stoker.cluster.data.sessions import Damage, LiveSession, live_sessions
 from stoker.config import ClusterConfig
 from stoker.gateway.agent import app as gateway_app
-from stoker.host.replay_check import why_parks
+from stoker.host.replay_check import moves_on, why_parks
 from stoker.sandbox.tenancy import check_import
 from stoker.workflow.app import App
+from stoker.workflow.calls import Parked
 from stoker.workflow.loading import load_app
 
 
@@ -30,6 +32,8 @@ class UpgradeFindings(Struct):
     live: int
     """How many sessions were checked."""
     would_park: list[Finding]
+    needed_by: dict[str, int] = {}
+    """For each version in the app's `previous`: how many sessions would stay on it."""
 
 
 def check_cluster(file: Path, app: str) -> UpgradeFindings:
@@ -50,12 +54,18 @@ def check_backup(path: Path, app: str) -> UpgradeFindings:
 
 def check_sessions(sessions: Iterable[LiveSession | Damage], app: App) -> UpgradeFindings:
     apps, findings = app.versions() | gateway_app.versions(), UpgradeFindings(0, [])
+    findings.needed_by = dict.fromkeys([*app.versions()][1:], 0)
     for session in sessions:
         findings.live += 1
         if isinstance(session, Damage):
             findings.would_park.append(Finding(session.key, "", "", session.reason))
             continue
         key, history, was_at_rest = session
+        version = history.opened.version
+        if version in findings.needed_by:
+            findings.needed_by[version] += 1
+            with suppress(Parked):
+                findings.needed_by[version] -= moves_on(key, history, was_at_rest, apps)
         if reason := why_parks(key, history, was_at_rest, apps, app.code):
             opened = history.opened
             findings.would_park.append(Finding(key, opened.tenant, opened.agent, reason))

@@ -146,6 +146,8 @@ class Overview(Struct):
     ledgers: list[LedgerView]
     warnings: list[str]
     cells: list[CellView] = []
+    old_versions: dict[str, tuple[int, int]] = {}
+    """The sums of `HostStats.old_versions`."""
 
 
 class Window:
@@ -238,6 +240,10 @@ def summarise(
         ledgers=[_ledger(health, blobs) for health in ledgers],
         warnings=[],
     )
+    for host in stats.hosts:
+        for version, (running, resting) in host.old_versions.items():
+            before = overview.old_versions.get(version, (0, 0))
+            overview.old_versions[version] = before[0] + running, before[1] + resting
     overview.cells = [_cell(cell, overview.hosts) for cell in cells]
     for cell, ledger in zip(answered, overview.ledgers, strict=False):
         ledger.cell = cell.cell

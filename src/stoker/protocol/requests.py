@@ -432,6 +432,9 @@ class HostStats(Struct):
     cell: int = 0
     latest_ends: list[tuple[float, bool]] = []
     """Of its last `LATEST_ENDS` sessions that finished or failed: when, and whether it failed."""
+    old_versions: dict[str, tuple[int, int]] = {}
+    """For each version in the app's `previous`: how many of its sessions are in the middle of a run
+    on it, and how many have only waited since a restart."""
 
 
 class InstanceStats(Struct):

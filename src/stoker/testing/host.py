@@ -44,7 +44,17 @@ from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.testing.sharing import ToolsGlobals, refuse_open_connections
 from stoker.workflow.app import App
-from stoker.workflow.calls import AgentFailed, Call, CallKind, GivenChat, Parked, RunEnded, RunStart
+from stoker.workflow.calls import (
+    SLOW_REPLAY_S,
+    AgentFailed,
+    Call,
+    CallKind,
+    GivenChat,
+    Parked,
+    RunEnded,
+    RunStart,
+    slow_replay,
+)
 from stoker.workflow.decisions import add_decision
 from stoker.workflow.objects.guard import stepwise
 from stoker.workflow.objects.lifecycle import forget_classes
@@ -78,6 +88,7 @@ class RehearsedAgent:
         self.run = host.app.begin(start)
         self.ended: RunEnded | None = None
         self.label = ""
+        self._turns, self._replay_s = 0, 0.0
 
     def begin(self) -> None:
         with self._host.tools_globals.unchanged_by(self._start.name):
@@ -103,8 +114,18 @@ class RehearsedAgent:
         )  # fmt: skip
         self._journal.append(entry)
         with self._host.tools_globals.unchanged_by(self._start.name):
+            began_s = time.thread_time()
             self.run.feed(entry, replaying=False)
+            self._note_step(time.thread_time() - began_s, call)
         self._act()
+
+    def _note_step(self, took_s: float, call: Call | None) -> None:
+        """A replay takes as long as the steps did. The first turn's may import a framework."""
+        self._turns += call is not None and call.kind is CallKind.RECEIVE
+        if self._turns > 1 and self._replay_s <= SLOW_REPLAY_S:
+            self._replay_s += took_s
+            if self._replay_s > SLOW_REPLAY_S:
+                warnings.warn(slow_replay(self._start.name, self._replay_s), stacklevel=1)
 
     def stop(self) -> None:
         self.commit(CANCEL_INDEX, _CANCELLED)
@@ -222,6 +243,7 @@ class RehearsedAgent:
             args=ended.value, at=self._host.wall(), first_index=ended.next_index, chats=chats
         )
         self._journal, self._decided, self.run = [], {}, self._host.app.begin(self._start)
+        self._turns, self._replay_s = 0, 0.0
         self._host.soon(self.begin)
 
     def close(self) -> None:

@@ -19,6 +19,8 @@ LOOP_RULES = 6
 all its agents follow those rules until its first agent restarts, which records the newest."""
 KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
 """The rules that this release can replay."""
+SLOW_REPLAY_S = 1.0
+"""An agent whose replay takes more CPU time is named, in the status and by a rehearsal."""
 UNREAD = "$unread"
 """A key beside a restart's arguments. It holds committed messages that nobody read."""
 CONVERSATIONS = "$conversations"
@@ -271,6 +273,13 @@ def strayed(agent: str, how: str) -> Parked:
         f"the agent {agent} strayed from its journal: {how}. An agent must take time, chance and "
         "outside data from Stoker or from a tool, and changed code needs a new App version. "
         "Only the words of an `app.prompt` may change without one"
+    )
+
+
+def slow_replay(agent: str, seconds: float) -> str:
+    return (
+        f"The agent {agent} takes {seconds:.1f} s to replay, which each waking waits for. End each "
+        "of its turns with stoker.restart, or make its long stretches of work in child agents."
     )
 
 

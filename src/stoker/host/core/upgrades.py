@@ -14,6 +14,7 @@ from stoker.host.storage.records import ROOT, Rebound, Record, ResumeAsked, Row,
 from stoker.protocol.outcomes import Saved
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.workflow.calls import KNOWN_LOOP_RULES, LOOP_RULES, Offer, RunStart, Trial
+from stoker.workflow.replay.receives import receive_call
 from stoker.workflow.rules import CONTRACT_RULES
 
 
@@ -45,10 +46,19 @@ def as_upgraded(history: History, version: str, code: str) -> History:
     return copy
 
 
+def _parked_before_any_call(history: History) -> bool:
+    """It has had only messages since its restart, which any version can be given again."""
+    is_alone = history.restarts.keys() == history.journals.keys() == {ROOT}
+    if not (history.parked_at and is_alone) or history.questions:
+        return False
+    mark = receive_call().fingerprint
+    return all(entry.fingerprint == mark for entry in history.journals[ROOT])
+
+
 def offer_for(history: History, newest: str) -> Offer | None:
     """None unless the session has done nothing since its first agent's restart."""
     opened = history.opened
-    if history.restarts.keys() != {ROOT} or history.journals or history.questions:
+    if not (history.is_at_its_restart or _parked_before_any_call(history)):
         return None
     if opened.agent == GATEWAY_AGENT or history.loop_rules not in KNOWN_LOOP_RULES:
         return None

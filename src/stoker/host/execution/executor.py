@@ -84,6 +84,9 @@ class AgentExecutor(Slices):
         self.pool.flush()
         super().run_slice()
 
+    def warnings(self) -> list[str]:
+        return self.incidents.warnings()
+
     def is_behind(self) -> bool:
         ordinary = (each for each in self.pool.workers if each.place is WorkerKind.ORDINARY)
         return sum(each.is_behind() for each in ordinary) > 0

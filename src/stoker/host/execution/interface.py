@@ -109,6 +109,9 @@ class Executor(Protocol):
         """Do one slice of the waiting work now. The host calls this after each commit, to spare
         a turn of its loop. Whatever waits is done soon in any case."""
 
+    def warnings(self) -> list[str]:
+        """For the cluster's status: the agents whose replay has lately been slow."""
+
     def is_behind(self) -> bool:
         """Whether agents have waited for a worker the whole time since this was last called."""
 

@@ -40,6 +40,9 @@ class LocalExecutor(Slices):
     def stop(self, order: StopAgent) -> None:
         self._drop(self._runs.pop(order.task))
 
+    def warnings(self) -> list[str]:
+        return []
+
     def is_behind(self) -> bool:
         return False
 

@@ -284,6 +284,8 @@ class RemoteRun:
                 self._move(WorkerKind.HEAVY)
             case wire.NeedsMessages():
                 self._begin_with_messages()
+            case wire.ReplaySlow(_, seconds):
+                self._pool.incidents.note_slow_replay(self.task.start, seconds)
             case wire.RunHalted():
                 self._park(report.parked())
 

@@ -182,7 +182,21 @@ class NotHere(_Wire, tag=7):
     """The run that was to check a message has halted."""
 
 
-Report = RanPart | Ran | FetchJournal | RunHalted | RunTooHeavy | NeedsMessages | Checked | NotHere
+class ReplaySlow(_Wire, tag=8):
+    seconds: float
+
+
+Report = (
+    ReplaySlow
+    | RanPart
+    | Ran
+    | FetchJournal
+    | RunHalted
+    | RunTooHeavy
+    | NeedsMessages
+    | Checked
+    | NotHere
+)
 
 
 def _part_bytes(part: RanPart) -> int:

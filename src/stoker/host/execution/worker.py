@@ -11,7 +11,7 @@ import socket
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
-from time import perf_counter
+from time import perf_counter, thread_time
 from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
@@ -27,7 +27,7 @@ from stoker.host.execution.playback import Playback
 from stoker.observe.garbage import collect_garbage
 from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.system.hugepages import keep_on_huge_pages
-from stoker.workflow.calls import MessagesDropped, Parked, Program, strayed
+from stoker.workflow.calls import SLOW_REPLAY_S, MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
 
@@ -54,12 +54,12 @@ class Apps(NamedTuple):
 class _HostedRun:
     """One run, with what the host has already had of it."""
 
-    __slots__ = ("_begin", "_reporter", "_worker", "playback")
+    __slots__ = ("_begin", "_replay_s", "_reporter", "_worker", "playback")
 
     def __init__(
         self, worker: "AgentWorker", begin: wire.BeginRun, program: Program, texts: _Texts
     ) -> None:
-        self._worker, self._begin = worker, begin
+        self._worker, self._begin, self._replay_s = worker, begin, 0.0
         send = self._send_unless_seen if begin.events_seen else worker.send
         self._reporter = Reporter(begin.job, begin.keep_messages, send)
         start = begin.start._replace(args=begin.args)
@@ -73,8 +73,16 @@ class _HostedRun:
         self.playback.replay_count, self.playback.forks = begin.replay_count, self._reporter.forks
 
     def advance(self) -> bool:
-        self._worker.pulse(self._begin.job, self.playback.fed)
-        return self.playback.advance()
+        playback = self.playback
+        self._worker.pulse(self._begin.job, fed := playback.fed)
+        if not 0 < fed < playback.replay_count:  # Its first steps may import a framework.
+            return playback.advance()
+        began_s = thread_time()
+        has_more = playback.advance()
+        self._replay_s += thread_time() - began_s
+        if playback.fed == playback.replay_count and self._replay_s > SLOW_REPLAY_S:
+            self._worker.send(wire.ReplaySlow(self._begin.job, self._replay_s))
+        return has_more
 
     def close(self) -> None:
         self._worker.pulse(self._begin.job)

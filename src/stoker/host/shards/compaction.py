@@ -411,6 +411,7 @@ class Compactor:
                 self._blobs.free(merged)
         if history.restart_count:
             self._store_segments(chunk, old, row)
+            row.between_turns = history.between_turns
         if chunk.inline:
             row.chunks, row.packed_bytes = ((seq, 1),), len(chunk.inline) + KEY_BYTES
             writes.append(Put(key, stored.encode(chunk.inline)))

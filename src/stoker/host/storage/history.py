@@ -277,6 +277,19 @@ class History(Struct):
         return self.events_before + len(self.events)
 
     @property
+    def is_at_its_restart(self) -> bool:
+        """No agent has had an entry or asked a question since the first one restarted."""
+        return (
+            len(self.restarts) == 1
+            and ROOT in self.restarts
+            and not (self.journals or self.questions)
+        )
+
+    @property
+    def between_turns(self) -> bool:
+        return self.at_rest and self.is_at_its_restart
+
+    @property
     def events_before(self) -> int:
         """How many came before `events`."""
         return self.sealed_events[-1][0] if self.sealed_events else self.events_dropped

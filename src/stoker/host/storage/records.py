@@ -447,6 +447,8 @@ class Row(Struct, array_like=True, gc=False):
     old_events: tuple[Segment, ...] = ()
     old_traces: tuple[Segment, ...] = ()
     """Both are oldest first, and hold what `base` lacks. `blob_bytes` counts them."""
+    between_turns: bool = False
+    """It has only waited since its restart, so it may take another version as it wakes."""
 
     def blob_names(self) -> list[str]:
         segments = self.segment_blobs() if self.old_events or self.old_traces else ()
