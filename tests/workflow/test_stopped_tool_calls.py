@@ -97,3 +97,16 @@ def test_a_missing_result_goes_before_the_messages_that_were_added_since():
     driver = after_two_calls(go_on)
     driver.fail(1)
     assert sent(driver, 2)[2:] == [("a", "A"), ("b", NO_RESULT), ("user", "stop"), ("user", "next")]
+
+
+def test_a_count_that_was_taken_after_a_stop_still_holds_after_the_next_call():
+    async def go_on(chat, calls):
+        chat.add("stop")
+        count = len(chat.history())
+        await chat.ask("aside")
+        chat.truncate(count)
+        await chat.ask()
+
+    driver = after_two_calls(go_on)
+    driver.say(1, "fine")
+    assert sent(driver, 2)[2:] == [("a", NO_RESULT), ("b", NO_RESULT), ("user", "stop")]

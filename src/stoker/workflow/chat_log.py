@@ -21,10 +21,15 @@ from stoker.workflow.replay.run import WorkflowRun
 from stoker.workflow.tool_results import pairing_of
 
 NO_MESSAGES = Transcript()
+_FILLERS_END = b'"content":"%b"}' % tool_results.NO_RESULT.encode()
 
 
 def _no_result(id: str) -> bytes:
     return msgspec.json.encode(tool_results.no_result(id))
+
+
+def _is_a_filler(message: bytes) -> bool:
+    return message.endswith(_FILLERS_END)
 
 
 def _may_call(messages: list[bytes]) -> bool:
@@ -104,23 +109,37 @@ class ChatLog:
         if not self.pairs_calls or (self.open_calls == () and not _may_call(messages)):
             self._extend(messages)
             return ()
-        self.has_calls, start, earlier = True, self.count, list[bytes]()
+        self.has_calls, earlier = True, list[bytes]()
         if self.open_calls is None:
-            start = tool_results.last_reply_in(held := self.read().messages)
-            earlier = [self.named.get(at, held[at]) for at in range(start, self.count)]
+            earlier = self._since_the_last_reply(before=messages)
         whole, open_calls = tool_results.paired(
             self.open_calls or (), earlier + messages, pairing_of, _no_result, is_a_request
         )
         kept = len(earlier)
         if whole[:kept] != earlier:  # The gap is among the messages that it has, and stays filled.
             kept = next(at for at in range(kept, len(whole)) if whole[at] is earlier[-1]) + 1
-            self.keep(start)
-            for message in whole[:kept]:
-                self.append(message)
-            self.has_calls = True
-            self._settle(None)
+            self._rewrite(self.count - len(earlier), whole[:kept])
         self._extend(whole[kept:])
-        return open_calls
+        return None if any(map(_is_a_filler, whole)) else open_calls
+
+    def _since_the_last_reply(self, before: list[bytes]) -> list[bytes]:
+        """A result may come after other messages, such as a picture for an earlier result. Its
+        filler is then taken out."""
+        start = tool_results.last_reply_in(held := self.read().messages)
+        earlier = [self.named.get(at, held[at]) for at in range(start, self.count)]
+        if fillers := [*filter(_is_a_filler, earlier)]:
+            ids = [it.answers for it in map(pairing_of, before) if it.role == "tool"]
+            spent = {*map(_no_result, filter(None, ids)), *fillers[: ids.count(None)]}
+            if not spent.isdisjoint(fillers):
+                self._rewrite(start, earlier := [each for each in earlier if each not in spent])
+        return earlier
+
+    def _rewrite(self, start: int, messages: list[bytes]) -> None:
+        self.keep(start)
+        for message in messages:
+            self.append(message)
+        self.has_calls = True
+        self._settle(None)
 
     def _extend(self, messages: list[bytes]) -> None:
         size = self.state.transcript.sizes[-1] + sum(map(len, messages))

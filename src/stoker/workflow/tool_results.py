@@ -1,7 +1,7 @@
 """Keeps each of a model's tool calls paired with a result.
 
 An agent that is stopped while a tool runs never adds that tool's result. Strict servers refuse
-every later request of such a chat, so the gap is filled once the model is asked again.
+every later request of such a chat, so the gap is filled once anything else follows.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -57,11 +57,10 @@ def paired(
     read: Callable[[M], Pairing],
     filler: Callable[[str], M],
     is_a_request: bool,
-) -> tuple[list[M], tuple[str, ...] | None]:
+) -> tuple[list[M], tuple[str, ...]]:
     """Return the messages with their gaps filled, and the calls that are open after the last.
 
-    A result may come at any time before the next reply or request. In place of the open calls it
-    returns None if other messages follow them, since a filler would have to go before those."""
+    The last calls stay open only while nothing but results follows them."""
     whole: list[M] = []
     gap: int | None = None
     for message in messages:
@@ -76,10 +75,10 @@ def paired(
         elif gap is None:
             gap = len(whole)
         whole.append(message)
-    if is_a_request:
+    if is_a_request or gap is not None:
         at = len(whole) if gap is None else gap
         whole[at:at], open_calls = map(filler, open_calls), ()
-    return whole, None if open_calls and gap is not None else open_calls
+    return whole, open_calls
 
 
 def last_reply_in(messages: Sequence[bytes]) -> int:
