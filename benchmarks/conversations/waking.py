@@ -2,10 +2,10 @@
 
 python benchmarks/conversations/waking.py [--wakes N] STYLE:ROUNDS[:restart]...
 
-A round adds 4,000 bytes, so 500 rounds make a chat of 2 MB. The styles are plain, copies, children
-and events, and the frameworks sdk, graph and pydantic, which always restart. It runs on real
-processes, with a model that answers at once. Each reply is a checksum of the whole prompt, and is
-checked.
+A round adds 4,000 bytes, so 500 rounds make a chat of 2 MB. The styles are plain, copies, children,
+returns (a child returns the chat) and events, and the frameworks sdk, graph and pydantic, which
+always restart. It runs on real processes, with a model that answers at once. Each reply is a
+checksum of the whole prompt, and is checked.
 """
 
 import argparse

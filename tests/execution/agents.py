@@ -124,7 +124,7 @@ NAMED = app.prompt("named", "number {n}")
 
 
 @app.agent
-async def taker(one: stoker.Chat, other: stoker.Chat) -> None: ...
+async def taker(one: stoker.Chat, other: stoker.Chat) -> stoker.Chat | None: ...
 
 
 @app.agent
@@ -148,7 +148,8 @@ async def forker(seed: int, first: stoker.Chat | None = None) -> None:
             case 7 if len(chats) > 1:
                 chats.remove(chat)
             case _:
-                await asyncio.gather(echo(), *calls[-2:], return_exceptions=True)
+                given = await asyncio.gather(echo(), *calls[-2:], return_exceptions=True)
+                chats += [each for each in given if isinstance(each, stoker.Chat)]
     await asyncio.gather(*calls, return_exceptions=True)
     stoker.restart(seed, chats[-1])
 

@@ -280,6 +280,10 @@ async def fork_twice(core, seed, move_at=None):
             call = unsettled.pop(rng.randrange(len(unsettled)))
             if rng.random() < 0.15:
                 core.answer(task, call, Failure("Broken", "no"), OutcomeStatus.FAILED)
+            elif call.chats:
+                continues = call.chats[0].key, rng.randint(1, len(call.chats[0].state.transcript))
+                added = {"messages": ['{"role":"user","content":"added"}'], "continues": continues}
+                core.answer(task, call, {"pool": "m", "limits": [0, None], "options": {}} | added)
             else:
                 core.answer(task, call, call.chat and {"role": "assistant", "content": "reply"})
         seen.append([text(each.state) for each in ended.chats])

@@ -44,8 +44,8 @@ class ChatLog:
     """Messages past `count` belong to a call that has not settled."""
 
     __slots__ = (
-        "count", "has_calls", "is_a_frameworks", "marks", "named", "open_calls", "pairs_calls",
-        "shared", "source", "state", "unread",
+        "__weakref__", "count", "has_calls", "is_a_frameworks", "marks", "named", "open_calls",
+        "pairs_calls", "shared", "source", "state", "unread",
     )  # fmt: skip
 
     def __init__(self, state: ChatState, pairs_calls: bool) -> None:
@@ -170,9 +170,10 @@ class ChatLog:
             self.named = {at: each for at, each in other.named.items() if at < count}
 
     def note_fork(self, copy: ChatState, run: WorkflowRun) -> None:
-        """`copy` has just been given its messages. The host need not be sent those again."""
-        base = min(self.shared.home_count, self.state.home_count, self.count)
-        is_behind = base < self.count and self.state is self.shared
+        """`copy` has just been given its first messages. The host need not be sent those again."""
+        count = len(copy.transcript)
+        base = min(self.shared.home_count, self.state.home_count, count)
+        is_behind = base < count and self.state is self.shared
         run.note_fork(copy, self.shared.number, base, self.shared if is_behind else None)
 
     def keep(self, count: int) -> None:

@@ -1,20 +1,22 @@
 """How a chat goes from one run to another.
 
 An agent's arguments name a chat by a key, and the host hands the next run its own copy of the text.
-A result, and an argument under earlier rules, holds the text itself. Either way, prompts go by
-their names. See journal/restart-at-each-turn.md.
+A child's result names the chat that it was given, and holds the text that it has added. Under
+earlier rules both hold all the text. Either way, prompts go by their names.
+See journal/restart-at-each-turn.md.
 """
 
 from __future__ import annotations
 
 from array import array
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from stoker.protocol.transcript import Transcript
+from stoker.protocol.transcript import Transcript, shared_count
 from stoker.workflow.calls import MessagesDropped, Parked, PassedChat
 from stoker.workflow.chat_log import ChatLog
 from stoker.workflow.handles import Limits
@@ -40,13 +42,51 @@ class Packed(Struct, omit_defaults=True):
     messages: list[str | dict[str, Any]]
     reference: Reference | None = None
     """In place of `messages`."""
+    continues: tuple[str, int] | None = None
+    """In a result: the key of a chat that the child was given, and how many of that one's messages
+    come before `messages`."""
 
 
-def by_value(log: ChatLog) -> list[str | dict[str, Any]]:
-    messages: list[str | dict[str, Any]] = [message.decode() for message in log.read().messages]
-    for at, named in log.named.items():
-        messages[at] = named.packed()
-    return messages
+def by_value(log: ChatLog, start: int = 0) -> list[str | dict[str, Any]]:
+    held = log.state.transcript.messages[start : log.count]
+    if not all(held):
+        log.read()
+    named = log.named
+    return [
+        named[at].packed() if at in named else message.decode()
+        for at, message in enumerate(held, start)
+    ]
+
+
+def continued(log: ChatLog, run: WorkflowRun) -> tuple[str, int] | None:
+    """As in `Packed.continues`."""
+    digests = log.state.transcript.digests
+    shared = {it.key: shared_count(array("Q", it.digests), digests) for it in run.origin.chats}
+    key = max(shared, key=shared.__getitem__)
+    return (key, shared[key]) if shared[key] else None
+
+
+def keep_original(key: str, log: ChatLog, run: WorkflowRun) -> ChatLog:
+    """The agent may go on changing its own chat before the child returns."""
+    if run.originals is None:
+        run.originals = WeakValueDictionary()
+    original: ChatLog | None = run.originals.get(key)
+    if original is None:
+        original = run.originals[key] = ChatLog(run.add_chat(Transcript()), log.pairs_calls)
+        original.begin_as(log, log.count)
+        log.note_fork(original.state, run)
+    return original
+
+
+def made_whole(plain: Any, run: WorkflowRun) -> Any:
+    """A child's result that goes straight on to another agent, which lacks what it continues."""
+    key, count = (isinstance(plain, dict) and plain.get("continues")) or ("", 0)
+    if (original := (run.originals or {}).get(key)) is None:
+        return plain
+    fields = {name: value for name, value in plain.items() if name != "continues"}
+    return fields | {
+        "messages": msgspec.to_builtins(by_value(original)[:count]) + plain["messages"]
+    }
 
 
 def by_reference(log: ChatLog, run: WorkflowRun) -> tuple[Reference, PassedChat]:
@@ -61,6 +101,12 @@ def fill(log: ChatLog, run: WorkflowRun, packed: Packed) -> None:
     """Give a new chat the messages of one that was passed, perhaps by other code."""
     if packed.reference is not None:
         return _follow(log, run, packed.reference)
+    if packed.continues is not None:
+        key, count = packed.continues
+        if (original := (run.originals or {}).get(key)) is None:
+            raise ValueError("it continues a chat that this agent has not passed on")
+        log.begin_as(original, count)
+        original.note_fork(log.state, run)
     prompts = run.app.prompts if run.rules >= EXACT_RULES else {}
     log.add(
         [

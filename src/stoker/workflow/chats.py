@@ -27,7 +27,7 @@ from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for
 from stoker.workflow.encoding.holes import outcome
-from stoker.workflow.encoding.purposes import PURPOSE
+from stoker.workflow.encoding.purposes import PURPOSE, Purpose
 from stoker.workflow.encoding.time_formats import with_time_formats
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
@@ -260,19 +260,24 @@ def _add(log: ChatLog, drafts: list[Draft], given: list[Future[Any]], values: li
     log.unread += (each for each in given if each._holds_unread())
 
 
-def _pack(model: Model, log: ChatLog, run: WorkflowRun, refers: bool, _: Any = None) -> bytes:
+def _pack(
+    model: Model, log: ChatLog, run: WorkflowRun, purpose: Purpose | None, _: Any = None
+) -> bytes:
     log.mark_read()
     options = msgspec.json.decode(model._request()[0]) if is_checked() else model._options
     packed, passed = Packed(model.pool, _stored(model._limits), options, []), None
-    if refers:
-        packed.reference, passed = chat_passing.by_reference(log, run)
+    if purpose is None or purpose is Purpose.RESULT:
+        packed.continues = chat_passing.continued(log, run) if purpose else None
+        packed.messages = chat_passing.by_value(log, packed.continues[1] if packed.continues else 0)
     else:
-        packed.messages = chat_passing.by_value(log)
+        packed.reference, passed = chat_passing.by_reference(log, run)
     data = msgspec.json.encode(packed)
     if not is_checked():
         return data
     made = outcome(data, partial(checked_codec(Chat).decode, data, "a chat", sealed=True), False)
     made.chat = passed
+    if passed and purpose is Purpose.CHILD_THAT_MAY_RETURN_THEM:
+        made.originals = [chat_passing.keep_original(passed.key, log, run)]
     return made
 
 
@@ -504,11 +509,16 @@ class Chat(Owned):
 
     def _refer(self) -> bytes:
         """Its calls must have settled."""
-        return _pack(self._model, self._log, self._run, refers=True)
+        return _pack(self._model, self._log, self._run, Purpose.RESTART)
 
     def _as_argument(self) -> Future[Any]:
-        pack = partial(_pack, self._model, self._log, self._run, PURPOSE.get() is not None)
+        pack = partial(_pack, self._model, self._log, self._run, PURPOSE.get())
         return self._edit(pack, self._needed_edits())
+
+    @classmethod
+    def _for_passing_on(cls, plain: Any) -> Any:
+        run = asyncio._get_running_loop()
+        return chat_passing.made_whole(plain, run) if isinstance(run, WorkflowRun) else plain
 
     @classmethod
     def _from_plain(cls, plain: Any, is_a_frameworks: bool = False) -> Chat:

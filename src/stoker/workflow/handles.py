@@ -71,10 +71,12 @@ class Limits(NamedTuple):
 
 
 class _Invocation(Work):
-    __slots__ = ("hole_count", "owes_a_save", "signature", "target")
+    __slots__ = ("hole_count", "originals", "owes_a_save", "signature", "target")
     signature: Signature
     target: StatefulObject
     owes_a_save: bool
+    originals: list[Any]
+    """For a child that has been passed chats: as in `FutureJson`."""
     hole_count: int
     """How many of its futures are among its arguments."""
 
@@ -84,6 +86,7 @@ class _Invocation(Work):
             call.args = fill(call.args, values, what := f"the argument list of {call.name}")
             if call.kind is CallKind.AGENT:
                 call.chats = chats_among(values, what)
+                self.originals = [it for each in values for it in getattr(each, "originals", ())]
         seed = 0
         if call.object is not None:
             seed = call.object.number + 1
@@ -100,7 +103,9 @@ class _Invocation(Work):
                 reason = f"{error}, though its shared object has kept the call. Fix that type"
                 self.target._run.abandon_step(Parked(f"{reason}, then resume the session"))
             raise
-        if (target := self.call.object) is not None:
+        if self.call.chats and type(outcome[1]) is FutureJson:
+            outcome[1].originals = self.originals
+        elif (target := self.call.object) is not None:
             run = self.target._run
             if run.decisions.current and run.decisions.current.undone:
                 how = f"a call of {self.call.name} was undone, but the code now wants it"
@@ -223,7 +228,8 @@ class Agent(_Handle[R]):
     def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
         if current("calling an agent").origin.agent.count(".") + 1 >= AGENT_DEPTH_MAX:
             raise TooLarge(f"agents can nest {AGENT_DEPTH_MAX} deep (AGENT_DEPTH_MAX)")
-        with encoding_for(Purpose.CHILD):
+        may_return = self.signature.result.may_hold_chats
+        with encoding_for(Purpose.CHILD_THAT_MAY_RETURN_THEM if may_return else Purpose.CHILD):
             return self._start(args, kwargs, self._limits)
 
 

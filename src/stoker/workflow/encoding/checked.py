@@ -137,7 +137,7 @@ class CheckedCodec:
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, JsonReader(kind)
-        self._simple = simple_type(kind)
+        self._simple, self.has_owned = simple_type(kind), self._reader.has_owned
         self._key_orders = declared_orders(kind) if self._reader.has_pydantic else []
         self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)

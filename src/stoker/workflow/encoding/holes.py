@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable, Collection, Hashable
+from collections.abc import Callable, Collection, Hashable, Sequence
 from typing import Any, TypeVar
 
 from stoker.errors import BadRequest, TooLarge
@@ -32,6 +32,8 @@ class FutureJson(bytes):
     chat: PassedChat | None = None
     object: tuple[str, int] | None = None
     """What it names, if it stands for a chat or an object among an agent's arguments."""
+    originals: Sequence[Any] = ()
+    """The chats that a child was passed, for as long as its result may be read."""
 
 
 def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> FutureJson:

@@ -9,10 +9,13 @@ from stoker.workflow.rules import CARRYING_RULES, current_rules
 
 
 class Purpose(Enum):
-    """The arguments of these name their chats, and do not hold them."""
+    """The arguments of the first three name their chats, and do not hold them."""
 
     CHILD = auto()
+    CHILD_THAT_MAY_RETURN_THEM = auto()
     RESTART = auto()
+    RESULT = auto()
+    """A child's result holds only what its chats add to those that the child was given."""
 
 
 PURPOSE = ContextVar[Purpose | None]("stoker.purpose", default=None)

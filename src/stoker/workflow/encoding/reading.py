@@ -119,7 +119,7 @@ def _hook(kind: Any, plain: Any) -> Any:
         return _validate(plain, kind.model_validate_json, kind.model_validate)
     if isinstance(kind, type) and issubclass(kind, Owned) and _MODE.get().sealed:
         sealed: Sealed = object.__new__(_sealed_class(kind))
-        sealed.plain = plain
+        sealed.plain = kind._for_passing_on(plain)
         return sealed
     return from_plain(kind, plain)
 

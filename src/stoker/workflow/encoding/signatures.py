@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import BadRequest, ConfigError
+from stoker.workflow.encoding.checked import CheckedCodec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
 from stoker.workflow.encoding.holes import fill_each, template
 from stoker.workflow.encoding.notes import from_output, parts_of
@@ -45,10 +46,11 @@ def split_object(data: bytes, name: str) -> dict[str, msgspec.Raw]:
 class ResultCodec:
     """The codec of what a function returns."""
 
-    __slots__ = ("_codec", "accept")
+    __slots__ = ("_codec", "accept", "may_hold_chats")
 
     def __init__(self, codec: Codec) -> None:
         self._codec, self.accept = codec, codec.accept
+        self.may_hold_chats = isinstance(codec, CheckedCodec) and codec.has_owned
 
     def decode(self, data: bytes, what: str) -> Any:
         return self._codec.decode(from_output(data), what)

@@ -68,6 +68,11 @@ class Owned:
     def _from_plain(cls, plain: Any) -> Any:
         raise TypeError(f"a {cls.__name__} cannot be passed")
 
+    @classmethod
+    def _for_passing_on(cls, plain: Any) -> Any:
+        """Its JSON, in a form that means the same to another agent."""
+        return plain
+
 
 def _is_careful() -> bool:
     """False in a session of loop rules 1, which may hold values that are now refused."""
