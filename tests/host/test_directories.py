@@ -314,8 +314,9 @@ async def test_an_error_in_copying_a_directory_hangs_no_call(c, monkeypatch, int
     assert "planted" in internal_errors.pop()
 
 
+@pytest.mark.parametrize("seed", range(3))
 @simulated(shards=1, tenants={name: TenantConfig() for name in ("large", "small")})
-async def test_saves_under_way_leave_another_tenant_its_part_of_the_quota(c):
+async def test_saves_under_way_leave_another_tenant_its_part_of_the_quota(c, seed):
     declare_writer(c)
     quota = 20 * SIZE
     c.ledgers[0].store.blobs.quota_bytes = quota * 5 // 4

@@ -12,8 +12,9 @@ from stoker.blobs.interface import HEADROOM, BlobSpace
 from stoker.protocol.steps import BlobShares
 from stoker.workspace.directory import Need
 
-CHARGED_WITHIN_S = 10.0
-"""By then the hosts' figures include a save that has ended."""
+CHARGED_WITHIN_S = 15.0
+"""By then the hosts' figures include a save that has ended. Its owner stores them every 5 s,
+another host reads them as often, and that one's next `Sync` brings them here."""
 RESERVE_ENDS_AT = 1.1
 """Of the quota. It is below the level at which hosts pause every tenant."""
 
