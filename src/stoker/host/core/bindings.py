@@ -14,7 +14,7 @@ from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.fleet import InstanceState
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import BindingState, HostState, SessionState
-from stoker.host.storage.files import holds_of
+from stoker.host.storage.files import holds_of, warm_until
 from stoker.host.storage.records import Rebound
 from stoker.limits import LEASE_WAIT_S
 from stoker.protocol.bindings import Binding
@@ -23,6 +23,9 @@ from stoker.protocol.steps import Discard, Release, Released
 RELEASE_AGAIN_S = 0.5
 HOLD_S = 2.0
 """How long a session's calls first wait for its running ones, so that it can leave its sandbox."""
+STALL_S = 2.5
+"""How long a silent sandbox is waited for if it has work that a revocation would kill. Its lease
+outlasts that, and with `LEASE_WAIT_S` it keeps within the promised 7 s for a lost holder."""
 
 
 class Bindings:
@@ -114,7 +117,12 @@ class Bindings:
                 self._bind(session)
             return
         server = self._state.fleet.servers.get(binding.instance)
-        if server and (server.lost or server.node.member.incarnation != binding.incarnation):
+        if server and server.node.member.incarnation != binding.incarnation:
+            server = None
+        elif server and server.lost:
+            if _may_be_stalled(server, now) and _has_work_on(binding.instance, session):
+                self._state.leases_stuck[session] = None
+                return
             server = None
         if leaving and not unsaved.holds_its_sandbox(session, now, is_wanted=True):
             if server and any(holds.layers for holds in holds_of(history)):
@@ -209,3 +217,15 @@ class Bindings:
         for step in list(session.lease.running):
             self._dispatch.recall(step)
         session.lease.unsaved.clear()
+
+
+def _may_be_stalled(server: InstanceState, now: float) -> bool:
+    """It served until its node fell silent. One whose node still reports has lost its lease, or
+    cannot hear us."""
+    return server.node.reported_s <= server.heard_s and now < server.node.reported_s + STALL_S
+
+
+def _has_work_on(instance: str, session: SessionState) -> bool:
+    lease = session.lease
+    was_sent = any(step.instance == instance for step in lease.waiting)
+    return bool(lease.running or was_sent or warm_until(session.history))
