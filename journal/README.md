@@ -129,6 +129,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [A record of rest](record-of-rest.md)
 - [Replay: plain asyncio on a private loop, fed one outcome at a time](replay.md)
 - [A restart at each turn](restart-at-each-turn.md)
+- [Waking with little](waking-with-little.md)
+- [A bug parks a conversation](a-bug-parks.md)
 - [Agents run in workers](agents-in-workers.md)
 - [Agents: fair slices of the loop, and workers for the heavy ones](agent-workers.md)
 - [Cancellation as in asyncio](cancellation-like-asyncio.md)

@@ -1,0 +1,30 @@
+# Waking with little
+
+## The problem
+
+A [restart at each turn](restart-at-each-turn.md) frees the journal, but events stay, and so do the timeline and the ids of past messages. Loading a session read them all. A small chat woke in 0.025 s after 100 turns and in 0.59 s after 10,000.
+
+Compaction had a second fault, which cheap restarts exposed. Each compaction added a chunk, and a session with too many was rewritten whole. A chat of 2 MB that is evicted between turns was thus written again every 16 turns.
+
+## What was built
+
+**Old events and timelines go to segments** (`host/shards/archiving.py`). These are blobs that the session's row names and that loading skips. Only a reader of old events or of the timeline fetches them. A rewrite seals them once they outweigh half of the rest. The last 32 events stay, since a client that comes back reads from among them. So does everything from the oldest open question on, because an answer changes how its event reads.
+
+Only a session that has restarted is sealed. Any other has its whole past to replay, so it would gain little.
+
+**The ids of messages stay loaded, but packed** (`host/storage/old_ids.py`). Every new message is looked for among them, so a segment would have to be read at each turn. At 16 bytes an id, 10,000 turns are one value of 160 KB, which costs a copy to load and a `bytes.find` to search.
+
+**Small chunks merge with their neighbours.** When a session has 12, the new one takes in each earlier one that is no larger than all that follows it. A model of the rule, with additions of equal size, gave these times that a byte is written:
+
+| Most chunks | A chunk is taken up to this many times what follows | 400 additions | 2,000 |
+|---|---|---|---|
+| 12 | 1, as built | 3.5 | 4.7 |
+| 8 | 1 | 3.7 | 5.8 |
+| 12 | 0.5 | 3.7 | 21 |
+| 12 | 2 | 4.2 | 5.6 |
+
+Segments merge by the same rule.
+
+## What is left
+
+- A session that has never restarted loads all its events.
