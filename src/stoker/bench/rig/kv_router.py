@@ -27,6 +27,7 @@ class Weights(Struct, forbid_unknown_fields=True):
     """Dynamo's options of these names, with its defaults. `cluster.policy_options` sets them."""
 
     prefill_load_scale: float = 1.0
+    overlap_score_credit: float = 1.0
     host_cache_hit_weight: float = 0.75
     """It counts for a shared store too."""
     decode_active_request_weight: float = 0.0
@@ -60,9 +61,11 @@ class KvRouter:
         offers = []
         for name in names:
             worker = self._workers[name]
-            uncached = self._uncached_blocks(step, self._runners[name].core)
+            uncached, on_device = self._uncached_blocks(step, self._runners[name].core)
+            credit = (weights.overlap_score_credit - 1) * on_device
+            prefill = worker.prefill_blocks() + uncached - credit
             added = sum(blocks for part, blocks in parts.items() if part not in worker.readers)
-            cost = weights.prefill_load_scale * (worker.prefill_blocks() + uncached)
+            cost = weights.prefill_load_scale * max(prefill, 0.0)
             cost += worker.active_blocks + added
             cost += weights.decode_active_request_weight * worker.requests
             offers.append((cost, name, uncached, added))
@@ -85,13 +88,14 @@ class KvRouter:
                 del worker.readers[part]
                 worker.active_blocks -= blocks
 
-    def _uncached_blocks(self, step: RigStep, engine: EngineCore) -> float:
+    def _uncached_blocks(self, step: RigStep, engine: EngineCore) -> tuple[float, int]:
+        """Those that count as prefill, and those that are on the GPU."""
         names, blocks = step.reply.names, step.plan.prompt_tokens / engine.spec.block_tokens
         on_device = engine.cache.longest_prefix(names, int(blocks)).end
         in_tier = 0
         if isinstance(engine.tier, HostTier | TierWithDisks):
             in_tier = engine.tier.peek(names, on_device, int(blocks))
-        return blocks - on_device - self._weights.host_cache_hit_weight * in_tier
+        return blocks - on_device - self._weights.host_cache_hit_weight * in_tier, on_device
 
 
 class KvDispatcher(BaseDispatcher):
