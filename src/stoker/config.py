@@ -41,6 +41,8 @@ class InstanceConfig(_Table, kw_only=True):
     api_key_env: str = ""
     cache_tokens: int = 0
     """The size of the prefix cache. 0: ask the engine."""
+    store_tokens: int = 0
+    """This server's part of a KV store that its pool shares, disks included. Engines do not say."""
     rank: int | None = None
     """The data-parallel rank that this instance is, of a vLLM or SGLang that has several. Without
     it, the instance is all of them, and each chat is kept on one by a hash of its name."""

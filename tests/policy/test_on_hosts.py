@@ -207,7 +207,7 @@ async def test_an_agent_that_was_taken_over_is_not_held(fleet, hosts, slots):
 
 def test_a_session_that_is_closed_while_out_of_memory_releases_its_chats(monkeypatch):
     released = []
-    monkeypatch.setattr(ShadowCache, "release", lambda self, chat: released.append(chat))
+    monkeypatch.setattr(ShadowCache, "release", lambda self, chat, moved: released.append(chat))
 
     @in_office(slots=4)
     async def play(office):

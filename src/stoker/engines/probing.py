@@ -213,7 +213,7 @@ class ProbedServer:
             config.name, config.pool, config.slots,
             config.cache_tokens or plausible(ranks * cache.tokens), plausible(cache.block_tokens),
             cache.hints, plausible(ranks * cache.host_tokens), context,
-            one_tenant=not self.takes_tenants(),
+            one_tenant=not self.takes_tenants(), store_tokens=config.store_tokens,
         )  # fmt: skip
 
     async def _probe_in_time(self) -> Cache:

@@ -84,6 +84,9 @@ class BaseDispatcher:
         self._count_sent(step)
         return Hint(priority=self.priority(step, now))
 
+    def holds_result(self, step: StepInfo, result: Result, now: float) -> bool:
+        return False
+
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
         self._count_gone(step)
 

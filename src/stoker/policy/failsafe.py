@@ -83,6 +83,11 @@ class _FailsafeDispatcher(_Failsafe):
             self._held[step] = None
         return go
 
+    def holds_result(self, step: StepInfo, result: Result, now: float) -> bool:
+        if holds := bool(self._call("holds_result", step, result, now)):
+            self._held[step] = None
+        return holds
+
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
         self._held.pop(step, None)
         self._call("step_ended", step, result, now)

@@ -145,6 +145,10 @@ class Dispatcher(Protocol):
     def hint(self, step: StepInfo, now: float) -> Hint:
         """The step is being sent to `step.instance`."""
 
+    def holds_result(self, step: StepInfo, result: Result, now: float) -> bool:
+        """A tool has succeeded after more than a short step's time. True keeps its result from
+        the agent until `released` returns the step, or its sandbox is lost."""
+
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
         """Once for each `step_ready`, at the commit, just before the agent goes on. None: it was
         cancelled, even while held, or left this host."""

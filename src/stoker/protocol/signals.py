@@ -33,6 +33,8 @@ class Instance(Struct, frozen=True):
     """The most that a prompt and its reply may have together. 0: unknown."""
     one_tenant: bool = False
     """It would refuse the calls of a cluster with several tenants."""
+    store_tokens: int = 0
+    """Its part of a store that its pool shares, disks included, as the operator has stated it."""
 
 
 class Length(IntEnum):
@@ -41,6 +43,23 @@ class Length(IntEnum):
     UNKNOWN = 0
     SHORT = 1
     LONG = 2
+
+
+class Outlook(Struct, array_like=True, gc=False):
+    """What a model step's price depends on, so that its controller can follow that as it runs."""
+
+    floor_s: float
+    """Its turn's floor so far, with the tools that are running."""
+    least_s: float
+    """A low estimate of the whole floor."""
+    model_share: float
+    """The share of its turn's time that models take."""
+    weight: float = 1.0
+    """Its tenant's."""
+    stored_k: float = 0.0
+    """The part of its prompt that a shared store should have."""
+    quoted: float = 0.0
+    """What it was expected to cost on the server that it was sent to."""
 
 
 class Hint(Struct, array_like=True, gc=False):
@@ -67,6 +86,8 @@ class Hint(Struct, array_like=True, gc=False):
     length: Length = Length.UNKNOWN
     unsent: int = 0
     """Its turn's further calls, which its host will send as the outstanding ones end."""
+    outlook: Outlook | None = None
+    """None unless it was placed by its price."""
 
 
 class Advice(Struct, array_like=True, gc=False):
@@ -81,6 +102,8 @@ class Advice(Struct, array_like=True, gc=False):
     working: bool = True
     """It waits for a tool, and not for its user, other agents or the concurrency limit. So does a
     chat that has had no advice since its last step."""
+    moved: bool = False
+    """It is released because it goes on at another server, which shares this one's store."""
 
 
 class Load(Struct, array_like=True, gc=False):
@@ -122,6 +145,8 @@ class Load(Struct, array_like=True, gc=False):
     """For a user's own policy."""
     unsound: bool = False
     """It is `refusing` because it cannot serve, and not merely because it is busy."""
+    price: float = 0.0
+    """The sum of the prices of its running and queued steps."""
 
 
 class Tally(Struct):
@@ -140,6 +165,9 @@ class Tally(Struct):
     """Between a chat's steps, by what it waited for."""
     widest: float = 0.0
     """The largest term of `width`."""
+    model_s: float = 0.0
+    tools_s: float = 0.0
+    """What its steps would have taken alone."""
 
 
 class Wait(Struct, array_like=True, frozen=True):
@@ -160,6 +188,8 @@ class Table(Struct, frozen=True):
     floor_s: float = 0.0
     """A low estimate."""
     waits: dict[str, Wait] = {}
+    model_share: float = 1.0
+    """Of the time of its steps."""
 
 
 class Demand(Struct):
@@ -182,6 +212,13 @@ class Demand(Struct):
     short_per_s: float = 0.0
     missed_per_s: float = 0.0
     """The short steps of its users, and those that were late for any wait, here or elsewhere."""
+    goal: float = 0.0
+    """The slowdown that nearly all of its recent turns kept within. 0: too few have ended."""
+    moves: float = 0.0
+    found: float = 0.0
+    """Recent chats that changed server, and those whose context the new one had."""
+    paused_k: float = 0.0
+    """The contexts of its paused agents."""
 
 
 class Allowance(Struct, array_like=True, frozen=True):
@@ -228,6 +265,22 @@ class PoolPlan(Struct):
     """The mean `limit` of the last minutes, over the present one."""
     strain: float = 0.0
     """From 0 to 1: how far its users' late steps have gone beyond what is promised."""
+    cache_pressure: float = 0.0
+    """The part of `pressure` that comes of prefill and lost contexts."""
+    probed: bool = False
+    """Its requests slow each other, so hosts find out whether it has a shared store."""
+    priced: bool = False
+    """Steps are placed by their prices."""
+    pausing: bool = False
+    """At the limit, agents pause after long tool calls. Their contexts will be kept."""
+    spacious: bool = False
+    """Its store has room for many more of them, so they keep no new session out."""
+    goal: float = 3.0
+    """The slowdown that a step's slack is reckoned against."""
+    price: float = 1.0
+    """The mean of `Load.price`."""
+    shared: bool = False
+    """Its servers share a store, so a chat can change server and keep its context."""
 
 
 class Summary(Struct):

@@ -205,6 +205,7 @@ class StandinEngine:
             spec.takes_hints,
             spec.host_blocks * spec.block_tokens,
             spec.cache_tokens,
+            store_tokens=config.store_tokens,
         )
 
     def complete(self, completion: Completion) -> Awaitable[Result]:

@@ -122,6 +122,7 @@ class ProcessLayout:
                 slots=models.slots,
                 url=urls[n],
                 engine="vllm" if models.spec().poses_as_vllm else "standin",
+                store_tokens=models.store_tokens,
             )
 
         def sandbox(n: int) -> InstanceConfig:

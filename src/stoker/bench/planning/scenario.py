@@ -126,6 +126,12 @@ class Models(_ScenarioTable, kw_only=True):
         return ModelSpec(**chosen, time_factor=time_factor)
 
     @property
+    def store_tokens(self) -> int:
+        """What an operator would state of a store with disks. A stand-in reports its memory."""
+        disks = self.store_disk_tokens or 0
+        return disks and disks + self.spec().host_cache_tokens
+
+    @property
     def shared_host_blocks(self) -> int:
         """The size of the one host tier of all the servers. 0 if there is no such tier."""
         return self.instances * self.spec().host_blocks if self.host_cache_shared else 0

@@ -9,6 +9,7 @@ from stoker.bench.rig.chats import BlankChat
 from stoker.bench.rig.instances import Instances
 from stoker.bench.rig.steps import RigStep
 from stoker.errors import Refused
+from stoker.host.core.dispatch import SHORT_STEP_S
 from stoker.host.serving.admission import FULL, MOMENT_S, WAIT_MAX_S
 from stoker.policy.interface import Dispatcher, TurnInfo
 from stoker.protocol.messages import Message
@@ -54,6 +55,7 @@ class RigHost:
         self._loop = asyncio.get_running_loop()
         self.now = self._loop.time
         self._held: set[RigStep] = set()
+        self._held_results: dict[RigStep, tuple[Done, float]] = {}
         self._unplaced: list[RigStep] = []
         instances.listeners[name] = self.receive
         instances.board.owners.synced_s[name] = inf
@@ -81,7 +83,7 @@ class RigHost:
 
     def receive(self, message: Message) -> None:
         if type(message) is Done:
-            self._loop.call_later(self.commit_s, self._commit, message)
+            self._on_done(message)
         elif type(message) is Report:
             now = self.now()
             for load in message.loads:
@@ -105,6 +107,14 @@ class RigHost:
         """After a commit, once the agents that it wakes have run."""
         self._loop.call_soon(self._poll)
 
+    def _on_done(self, done: Done) -> None:
+        step, now = self._instances.steps[done.key], self.now()
+        is_long = step.chat is None and done.result.timing.service_s > SHORT_STEP_S
+        if is_long and self.policy.holds_result(step, done.result, now):
+            self._held_results[step] = done, now
+        else:
+            self._loop.call_later(self.commit_s, self._commit, done)
+
     def _poll(self) -> None:
         policy, now = self.policy, self.now()
         for step in policy.released(now):
@@ -112,6 +122,10 @@ class RigHost:
             if step in self._held:
                 self._held.remove(step)
                 self._route(step)
+            elif step in self._held_results:
+                done, since_s = self._held_results.pop(step)
+                step.sent_s += now - since_s
+                self._loop.call_later(self.commit_s, self._commit, done)
         for instance, name, advice, transcript in policy.advice(now):
             prompt = None
             if transcript is not None and (chat := self.chats.get(name)):

@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from stoker.bench.kit import MODEL_POOL, Kit, instance_index, model_name, sandbox_name
 from stoker.bench.planning.layout import model_specs
 from stoker.bench.planning.plan import WorkPlan
@@ -57,7 +59,8 @@ class Instances:
                 name, spec, loop.time, kit.wall, kit.record_model, shared
             )
             self._tokenizers[name], tier = Tokenizer(spec), spec.host_blocks * spec.block_tokens
-            described.append(Instance(name, MODEL_POOL, *sizes, spec.takes_hints, tier))
+            instance = Instance(name, MODEL_POOL, *sizes, spec.takes_hints, tier)
+            described.append(replace(instance, store_tokens=plan.scenario.models.store_tokens))
         for index in range(sandboxes.instances):
             described.append(Instance(sandbox_name(index), SANDBOX_POOL, sandboxes.slots))
         for instance in described:

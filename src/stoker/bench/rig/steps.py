@@ -25,7 +25,7 @@ class RigStep(StepInfo):
     workspace: str | None
     """The sandbox of its agent's last stateful step."""
     sent_s: float
-    """When the concurrency limit let it go."""
+    """When the concurrency limit let it go, plus the time for which its result was held."""
     request: EngineRequest
     spec: ModelSpec
     """That of the server which had the request."""

@@ -117,7 +117,7 @@ def check_instance(instance: InstanceConfig) -> None:
     name = instance.name
     _require(instance.slots >= 1, f"{name}: `slots` must be at least 1")
     _require(instance.cache_tokens >= 0, f"{name}: `cache_tokens` cannot be negative")
-    for field in ("slots", "cache_tokens", "rank"):
+    for field in ("slots", "cache_tokens", "store_tokens", "rank"):
         number = getattr(instance, field) or 0
         _require(0 <= number <= 2**53, f"{name}: `{field}` cannot be negative or over 2**53")
     _require(instance.timeout_s >= 0, f"{name}: `timeout_s` cannot be negative")

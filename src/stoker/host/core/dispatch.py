@@ -12,6 +12,7 @@ from stoker.host.core.elsewhere import awaits_longer, candidates, has_waited_out
 from stoker.host.core.fleet import InstanceState, NodeState
 from stoker.host.core.lifecycle import move
 from stoker.host.core.live import LiveTexts
+from stoker.host.core.pauses import Pauses
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import (
     BACKOFF,
@@ -70,6 +71,7 @@ class Dispatch:
         self._counters = state.counters
         self._attempts = 0
         self._short_s = SHORT_STEP_S / state.config.speed
+        self.pauses = Pauses(state)
         self._fresh: list[StepState] = []
         self._paused: dict[StepState, None] = {}
         self._set_aside: set[StepState] = set()
@@ -104,6 +106,7 @@ class Dispatch:
         move(self._state, step, OVER)
         self.live.on_over(step, committed=drop)
         self._state.held_result_bytes -= self._state.held_results.pop(step, 0)
+        self.pauses.results.pop(step, None)
         if drop and step.instance is not None:
             self.drop(step.instance, step.key, step.session.shard.number)
         if step in self._set_aside:
@@ -128,6 +131,8 @@ class Dispatch:
             if self._set_aside or state.held_results:
                 state.held_result_bytes -= state.held_results.pop(step, 0)
                 self._take_up(step)
+            if self.pauses.results:  # Another attempt's result has overtaken the paused one.
+                self.pauses.results.pop(step, None)
             step.agent.steps_done += 1
             self._policy.step_ended(step, result, now)
             if (service_s := result.timing.service_s) <= self._short_s:
@@ -256,6 +261,8 @@ class Dispatch:
         self._outbox.append(SendToNode(self._servers[instance].node.member.address, run))
 
     def recall(self, step: StepState) -> None:
+        if step in self.pauses.results and self.pauses.ends_at_once(step):
+            return
         self._counters["resent"] += 1
         if step.chat is not None:  # With no word of a trial, its server fell without it.
             step.suspicion = step.if_lost or replace(step.suspicion or Suspicion(), strikes=0)
@@ -378,12 +385,14 @@ class Dispatch:
 
     def poll_policy(self) -> None:
         state, now = self._state, self._state.now
-        for step in self._policy.released(now):
+        for step in (*self.pauses.take_recalled(), *self._policy.released(now)):
             assert isinstance(step, StepState)
             if step.phase is HELD:
                 step.gated_s = now - step.ready_s
                 step.home = self._home(step)
                 self._guard(step.session, self.route, step)
+            elif step in self.pauses.results:
+                self._guard(step.session, self.pauses.release, step)
         for instance, key, advice, transcript in self._policy.advice(now):
             if (server := self._servers.get(instance)) is None:
                 continue

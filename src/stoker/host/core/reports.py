@@ -4,7 +4,7 @@ from msgspec import json
 
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.direct import UNSERVED_S
-from stoker.host.core.dispatch import NO_ATTEMPT, Dispatch, is_bound_to
+from stoker.host.core.dispatch import NO_ATTEMPT, SHORT_STEP_S, Dispatch, is_bound_to
 from stoker.host.core.effects import Outbox
 from stoker.host.core.elsewhere import Next, findings, patience_s, rule_out
 from stoker.host.core.fetching import Fetcher
@@ -43,6 +43,8 @@ class StepReports:
         self._dispatch = dispatch
         self._servers = state.fleet.servers
         self._counters = state.counters
+        self._short_s = SHORT_STEP_S / state.config.speed
+        dispatch.pauses.on_done = self.on_done
 
     def adopt(self, step: StepState, heard: Heard) -> None:
         """Apply what controllers said of a step while its session waited to be replayed."""
@@ -88,6 +90,9 @@ class StepReports:
         if not is_whole and self._goes_elsewhere(step, done):
             return
         if result.status is OK:
+            is_long_tool = step.chat is None and result.timing.service_s > self._short_s
+            if is_long_tool and self._dispatch.pauses.holds(step, done):
+                return
             if not state.paused or state.may_store_result(step, result.size):
                 self._accept(step, done, result)
             elif state.may_hold(done.instance, result.size):
@@ -130,7 +135,8 @@ class StepReports:
         return True
 
     def on_kept(self, kept: Kept) -> None:
-        if (step := self._state.steps.get(kept.key)) is None:
+        step = self._state.steps.get(kept.key)
+        if step is None or step in self._dispatch.pauses.results:
             return
         if step in self._state.held_results:
             self._dispatch.drop(kept.instance, kept.key, step.session.shard.number)

@@ -1,6 +1,7 @@
 """The default policy, `aware`. It learns costs, durations and speeds by watching.
 
-On each host, `dispatcher` follows the turns, and asks `admission`, `concurrency` and `placement`.
+On each host, `dispatcher` follows the turns, and asks `admission`, `concurrency`, `pauses`
+and `placement`. `prices` says what a model step is worth, and `store` whether chats move freely.
 The global controller's `planner` turns the hosts' and instances' reports into `tables` and
 `limits`. Each local controller runs `models` or `sandboxes`.
 

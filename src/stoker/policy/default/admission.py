@@ -283,7 +283,7 @@ class AdmissionPolicy:
         for use in uses:
             line = use.line(flood)
             age_s = (now - tickets[oldest]) % HEAD_START_S
-            if use.plan.cached:
+            if use.plan.cached and not use.plan.pausing:
                 line.strain = max(line.strain, min(age_s / LONG_LINE_S - 1, 1.0))
             line.ticket_level = (use.plan.slowness + rate * age_s) * (1 - line.strain)
             ahead = self._coming(entrance, now - (line.level - use.plan.slowness) / rate)
@@ -300,7 +300,10 @@ class AdmissionPolicy:
         burst = 1.0
         if use and use.plan.cached:
             burst = (OPENS_AT if use.plan.paced else 1.0) if contended or line.held else SHUTS_AT
-        most = self._ceiling(use, tenant) - line.wanting - opening if use else inf
+        spared = self._spared(tenant)
+        if use and use.plan.pausing and line is use.common and not line.held:
+            burst = SHUTS_AT  # Pauses keep it at its limit, so a line would never move under that.
+        most = self._ceiling(use, tenant) - line.wanting + spared - opening if use else inf
         if use and is_next:
             return min(burst * use.tolerance * line.limit - line.running - opening, most)
 
@@ -321,6 +324,7 @@ class AdmissionPolicy:
         load = (
             max(line.wanting + opening, expected + duty * opening) + TYPING_WEIGHT * duty * typing
         )
+        load -= spared
         if use and pool == SANDBOX_POOL and not self._leased:
             # Waiting methods take no slots from tools, so they keep out only their own kind.
             for (owner, other_root), methods in self.methods.items():
@@ -329,6 +333,11 @@ class AdmissionPolicy:
         turns = min(self._turns, sum(each.wanting for each in use.lines()) if use else inf)
         few = max(TURNS_MIN * self._share, 1.0) - turns - opening - typing / 2
         return max(min(limit - 0.5 - load, most), few)
+
+    def _spared(self, tenant: str) -> float:
+        """Paused agents take only room in a store, so while it has plenty they do not count."""
+        uses = self._limiter.pools.values()
+        return sum(u.common.paused for u in uses if u.plan.spacious and tenant not in u.floods)
 
     def _ceiling(self, use: PoolUse, tenant: str) -> float:
         """No session is admitted while so many of this host's agents run or are held."""

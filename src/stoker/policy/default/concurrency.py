@@ -83,6 +83,8 @@ class Line:
     fleet_limit: float = inf
     running: float = 0.0
     wanting: float = 0.0
+    paused: int = 0
+    """Those of `wanting` that pause after a long call."""
     reported: float = 0.0
     moved_s: float = 0.0
     cut_s: float = -inf
@@ -263,7 +265,10 @@ class ConcurrencyLimiter:
                 agent.held
                 or self._must_wait(step, use, line)
                 or self._owes_wait(step, use, line)
-                or self._can_wait(step, use, now)
+                or (
+                    not (use.plan.pausing and line.running < OVERSHOOT * line.limit)
+                    and self._can_wait(step, use, now)
+                )
             ):
                 if not line.held:
                     line.moved_s = now
@@ -306,6 +311,12 @@ class ConcurrencyLimiter:
             turn.running -= 1
             self.recount(turn)
 
+    def pause(self, step: StepInfo, change: int) -> None:
+        """1: the step has ended, but its agent is not to know yet. -1: now it is."""
+        self.pools[step.pool].steps -= change
+        step.agent.notes.turn.paused += change
+        self.recount(step.agent.notes.turn)
+
     def time_short(self, step: StepInfo, timing: Timing, service_s: float) -> None:
         """`service_s` leaves out any wait in an engine, which its timing does not."""
         pools = step.agent.notes.turn.pools
@@ -329,6 +340,7 @@ class ConcurrencyLimiter:
 
     def recount(self, turn: TurnProgress) -> None:
         running = max(turn.running, min(turn.booked, WIDE) if turn.running or turn.steps else 0)
+        running -= turn.paused
         wanting = max(turn.running + len(turn.held), turn.booked)
         more = running - turn.counted[0], wanting - turn.counted[1]
         turn.counted = running, wanting

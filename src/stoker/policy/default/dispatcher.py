@@ -12,7 +12,9 @@ from stoker.policy.default import SHORT_S
 from stoker.policy.default.admission import AdmissionPolicy
 from stoker.policy.default.concurrency import ConcurrencyLimiter
 from stoker.policy.default.durations import Durations
+from stoker.policy.default.estimates import Quantile
 from stoker.policy.default.options import Options
+from stoker.policy.default.pauses import Pauses
 from stoker.policy.default.placement import Placement
 from stoker.policy.default.planner import GlobalPlanner
 from stoker.policy.default.progress import AgentProgress, StepProgress, TurnProgress
@@ -27,15 +29,19 @@ from stoker.policy.default.tables import (
     remember,
     waits_of,
 )
+from stoker.policy.fleet import Member
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.histogram import Histogram
 from stoker.protocol.outcomes import OK, Result, Timing
 from stoker.protocol.signals import Advice, Directive, Hint, Load, PoolPlan, Summary, Table, Wait
+from stoker.protocol.transcript import Transcript
 
 DIRECTIVE_LIFE_S = 3.0
 """In real seconds. A host that has had no directive for so long plans by its own figures."""
 TALLIES_EVERY_S = 2.0
 REPLIES_REMEMBERED = 4000
+GOAL_QUANTILE, GOAL_TURNS = 0.9, 20
+"""The goal is the slowdown that this share of recent turns kept within, once so many have ended."""
 HELD = Advice(ranks=((0.0, 0.004),), wait_s=250.0, working=False)
 """A hold tends to last minutes."""
 _UNSEEN = Wait()
@@ -49,9 +55,11 @@ class HostDispatcher(StickyDispatcher):
         self._limiter = ConcurrencyLimiter(setting.weights, self._durations)
         self._admission = AdmissionPolicy(self._limiter, setting.weights)
         self._placement = Placement(self.fleet, self._options)
+        self._pauses = Pauses(self._limiter, setting.weights)
         self._tallies = Tallies()
         self._tables: OrderedDict[str, Table] = OrderedDict()
         self._replies: defaultdict[str, Histogram] = defaultdict(Histogram)
+        self._goals: defaultdict[str, Quantile] = defaultdict(lambda: Quantile(GOAL_QUANTILE))
         self._own_planner: GlobalPlanner | None = None
         self._share = 1.0
         self._directed_s = self._tallied_s = -inf
@@ -61,6 +69,7 @@ class HostDispatcher(StickyDispatcher):
     def on_load(self, load: Load, now: float) -> None:
         self.fleet.report(load)
         self._placement.unreported.pop(load.instance, None)
+        self._placement.quotes.pop(load.instance, None)
 
     def on_directive(self, directive: Directive, now: float) -> None:
         if self._options.directives:
@@ -72,9 +81,15 @@ class HostDispatcher(StickyDispatcher):
         self._placement.review(SANDBOX_POOL, self._share, now)
         self._admission.tick(self._share, bool(self.fleet.pools.get(SANDBOX_POOL)), now)
         summary = Summary(
-            self.setting.node, round(limiter.running), len(limiter.held), self._admission.waiting,
+            self.setting.node, round(limiter.running), len(limiter.held) + len(self._pauses.paused),
+            self._admission.waiting,
             share=self._share, pools={pool: limiter.demand(pool, now) for pool in limiter.pools},
         )  # fmt: skip
+        for pool, store in self._placement.stores.items():
+            use, goal, demand = limiter.pools[pool], self._goals[pool], summary.pools[pool]
+            demand.moves, demand.found = store.moves, store.found
+            demand.paused_k = self._pauses.bytes[use] * use.plan.costs.k_per_byte
+            demand.goal = goal.value if goal.count >= GOAL_TURNS else 0.0
         if now >= self._tallied_s + TALLIES_EVERY_S:
             self._tallied_s, summary.tallies = now, dict(self._tallies.by_kind)
             for pool, replies in self._replies.items():
@@ -111,7 +126,11 @@ class HostDispatcher(StickyDispatcher):
             progress.tally.turns += 0.5
         if finished and progress.steps and not turn.recovered:
             progress.tally.floors.add(progress.floor_s)
+            progress.tally.model_s += progress.model_s
+            progress.tally.tools_s += progress.tools_s
             self._limiter.close(progress, now)
+            for pool in progress.used if progress.floor_s else ():
+                self._goals[pool].add((now - progress.began_s) / progress.floor_s)
 
     def agent_began(self, agent: AgentInfo, now: float) -> None:
         parent: AgentProgress | None = agent.parent.notes if agent.parent else None
@@ -152,6 +171,10 @@ class HostDispatcher(StickyDispatcher):
             per_byte = limiter.pools[step.pool].plan.costs.k_per_byte
             step.notes.new_k = (transcript.sizes[-1] - known) * per_byte
             agent.context_bytes = transcript.sizes[-1]
+            if not step.home_count:
+                agent.shared_bytes = known
+            idle_s = step.agent.turn.idle_s * self.setting.speed + now - turn.began_s
+            step.notes.idle_s = now - agent.left_s if agent.chat == step.chat else idle_s
             if agent.waits_for:
                 _waited(turn, agent.waits_for, now - agent.left_s)
                 agent.waits_for = ""
@@ -171,17 +194,42 @@ class HostDispatcher(StickyDispatcher):
         agent: AgentProgress = step.agent.notes
         plan = self._limiter.pools[step.pool].plan
         if step.transcript is not None:
-            member = self._placement.chat(step, step.transcript, plan, now)
+            member = self._place_chat(step, step.transcript, plan, now)
             if member and step.chat and step.home and step.home != member.instance.name:
-                self.chat_ended(step.chat, step.home, now)
+                left = Advice(release=True, moved=plan.shared)
+                self._advice.append(Advising(step.home, step.chat, left))
         elif step.stateful:
             member = self._placement.workspace(step, agent.turn.running, plan)
         else:
             member = self._placement.tool(step, plan)
         return member.instance.name if member else None
 
+    def _place_chat(
+        self, step: StepInfo, transcript: Transcript, plan: PoolPlan, now: float
+    ) -> Member | None:
+        step.notes.hint = None
+        if plan.probed and (member := self._placement.probe(step, transcript, plan, now)):
+            return member
+        if not plan.priced:
+            return self._placement.chat(step, transcript, plan, now)
+        turn: TurnProgress = step.agent.notes.turn
+        step.notes.hint = hint = self._describe(step, now)
+        hint.outlook = outlook = turn.outlook(now)
+        outlook.weight = self.setting.weights.get(turn.tenant, 1.0)
+        if turn.tenant in plan.floods:  # Or its backlog would buy it the lightly loaded servers.
+            outlook.weight /= plan.shares[turn.tenant]
+        return self._placement.by_price(step, hint, plan, now)
+
     def hint(self, step: StepInfo, now: float) -> Hint:
         self._count_sent(step)
+        agent: AgentProgress = step.agent.notes
+        hint: Hint = step.notes.hint or self._describe(step, now)
+        if agent.chat and step.transcript is None:
+            agent.turn.tools[step] = now - step.notes.path_s
+            self._wait(agent, step.name, hint.expected_s)
+        return hint
+
+    def _describe(self, step: StepInfo, now: float) -> Hint:
         agent: AgentProgress = step.agent.notes
         turn, path_s = agent.turn, step.notes.path_s
         hint = Hint(
@@ -194,18 +242,37 @@ class HostDispatcher(StickyDispatcher):
             k = step.transcript.sizes[-1] * costs.k_per_byte
             hint.new_s = costs.prefill(max(k - step.notes.new_k, 0.0), k)
             hint.floor_s = max(turn.floor_s, path_s + hint.new_s)
-        elif agent.chat:
-            self._wait(agent, step.name, hint.expected_s)
         return hint
 
+    def holds_result(self, step: StepInfo, result: Result, now: float) -> bool:
+        agent: AgentProgress = step.agent.notes
+        turn, uses = agent.turn, self._limiter.pools
+        use = next((uses[pool] for pool in turn.used if uses[pool].plan.pausing), None)
+        if not (use and agent.chat) or agent.outstanding > 1 or step.notes.had_result:
+            return False
+        slow = uses[step.pool].plan.slow.get(step.instance or "", 1.0)
+        if (alone_s := result.timing.service_s / slow) <= SHORT_S:
+            return False
+        # The call has ended, so its agent's slack and its sandbox's load must show that.
+        self._count_gone(step)
+        turn.tools.pop(step, None)
+        agent.path_s = max(agent.path_s, step.notes.path_s + alone_s)
+        turn.floor_s, step.notes.had_result = max(turn.floor_s, agent.path_s), True
+        if pauses := self._pauses.pauses(step, use, now):
+            self._advice.append(Advising(agent.home, agent.chat, HELD))
+        return pauses
+
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
+        agent: AgentProgress = step.agent.notes
+        if agent.chat:
+            self._pauses.withdraw(step)
+            agent.turn.tools.pop(step, None)
         self._count_gone(step)
         self._limiter.end(step)
         if step.stateful:
             self._admission.methods[step.agent.turn.tenant, step.agent.turn.root] -= 1
         if result is None:
             return
-        agent: AgentProgress = step.agent.notes
         turn, timing, plan = agent.turn, result.timing, self._limiter.pools[step.pool].plan
         turn.steps += 1
         agent.gathering = False
@@ -214,6 +281,9 @@ class HostDispatcher(StickyDispatcher):
         service_s = timing.service_s
         alone_s = service_s / plan.slow.get(step.instance or "", 1.0)
         if step.chat is not None:
+            if plan.probed:
+                self._placement.watch(step, timing, plan)
+            agent.prompt_tokens, agent.cached_tokens = timing.prompt_tokens, timing.cached_tokens
             agent.chat, agent.home, agent.left_s = step.chat, step.instance or "", now
             if timing.prompt_tokens and timing.output_tokens > 0:
                 self._replies[step.pool].add(timing.output_tokens)
@@ -221,6 +291,9 @@ class HostDispatcher(StickyDispatcher):
                 alone_s = min(alone_s, plan.costs.alone(*sizes)) if plan.cached else alone_s
                 if alone_s <= SHORT_S and plan.costs.stall < 0.5:
                     service_s = _on_a_lane(timing, plan)
+            turn.model_s += alone_s
+        else:
+            turn.tools_s += alone_s
         if alone_s <= SHORT_S:
             self._limiter.time_short(step, timing, service_s)
         count_steps(turn.tally, step.notes.name, 1, alone_s <= SHORT_S)
@@ -230,7 +303,8 @@ class HostDispatcher(StickyDispatcher):
             turn.floor_s = max(turn.floor_s, path_s)
 
     def released(self, now: float) -> Sequence[StepInfo]:
-        return list(self._limiter.release(now)) if self._limiter.held else ()
+        steps = self._pauses.release(now) if self._pauses.paused else []
+        return [*steps, *self._limiter.release(now)] if self._limiter.held else steps
 
     def _open(self, step: StepInfo, turn: TurnProgress, now: float) -> None:
         """Its first step shows its kind. Work done elsewhere is taken to have gone as usual."""

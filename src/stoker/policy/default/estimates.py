@@ -1,6 +1,6 @@
 """Small running estimates."""
 
-from math import exp
+from math import exp, sqrt
 
 
 class Mean:
@@ -17,6 +17,22 @@ class Mean:
         if self.count < self.span:
             self.count += 1
         self.value += weight * (sample - self.value) / self.count
+
+
+class Quantile:
+    """Follows a quantile of positive samples, by a small step towards each."""
+
+    __slots__ = ("count", "share", "value")
+
+    def __init__(self, share: float) -> None:
+        self.share = share
+        self.value = 0.0
+        self.count = 0
+
+    def add(self, sample: float) -> None:
+        self.value, self.count = self.value or sample, self.count + 1
+        gain = max(0.05, 5 / sqrt(self.count + 24) / (1 + self.count / 200))
+        self.value *= exp(gain * (self.share - (sample < self.value)))
 
 
 class Average:

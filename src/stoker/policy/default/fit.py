@@ -72,6 +72,9 @@ class Fit:
     def __init__(self) -> None:
         self.costs = self._pool = PRIOR
         self.samples = 0
+        self.sees_prefills = True
+        """False where a store has prefixes that this controller takes for cold. Others' prefills
+        are then overrated, and `stall` would sink until the engine passed for another kind."""
         each = range(len(_PRIOR))
         self._covariance = [[DOUBT * (a == b) for b in each] for a in each]
         self._ratios: deque[float] = deque(maxlen=24)
@@ -118,7 +121,7 @@ class Fit:
             values.append(min(max(value, _PRIOR[n] / RANGE), _PRIOR[n] * RANGE))
         # A short reply cannot tell others' prefill among its tokens from a wait before them.
         most = 1.0 if own.steps > LONG_TOKENS else self.costs.stall
-        values[-1:] = min(values[-1], most), self.costs.k_per_byte
+        values[-1:] = min(values[-1], most) if self.sees_prefills else 1.0, self.costs.k_per_byte
         self.costs = Costs(*values)
 
 

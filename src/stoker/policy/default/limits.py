@@ -42,6 +42,7 @@ class PoolLimit:
     def __init__(self) -> None:
         self._running, self._pressure = Average(AVERAGING_S), Average(AVERAGING_S)
         self._shown, self._backlog = Average(SHOWING_S), Average(SHOWING_S)
+        self._caches = Average(SHOWING_S)
         self._steady = Average(STEADY_S)
         self._most = 0.0
 
@@ -59,6 +60,7 @@ class PoolLimit:
             served = max(1 - sum(load.queued for load in loads) / (running + 1), 0.3)
             caches = self._cache_pressure(plan, loads, served, now)
             plan.pressure = max(busy / SLOTS_MAX, caches)
+            plan.cache_pressure = self._caches.update(caches, now)
         usual = self._running.update(running / slots, now) * slots  # Instances come and go.
         pressure = self._pressure.update(plan.pressure, now)
         if plan.cached and pressure < 1 and queued:

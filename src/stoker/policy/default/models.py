@@ -17,6 +17,7 @@ from stoker.policy.default.options import Options
 from stoker.policy.default.pacing import AHEAD_S, PacedRequest, Pacer
 from stoker.policy.default.shadow import ShadowCache
 from stoker.policy.default.slots import Slots
+from stoker.policy.default.tariff import Tariff
 from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import OK, Result, Timing
@@ -35,6 +36,8 @@ FEW = 2
 """With more cold jobs than this, one that went whole would make more steps late than it saved."""
 LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
+PRICED_SETBACK_MAX_S = 15.0
+"""Where steps have prices, pauses take the lasting waits, and no turn should stand still long."""
 LULL_WAIT_S = 10.0
 """A slice waits no longer for the engine to catch up, since smaller prompts may never let it."""
 COLD_S = 150.0
@@ -57,7 +60,8 @@ class ModelScheduler(BaseScheduler):
         self._slices = own and bool(options.slicing)
         self._refreshes_left = 0
         if own and options.refreshing and not ranked:
-            self._refreshes_left = 1 if instance.host_cache_tokens else REFRESHES_MAX
+            loads = instance.host_cache_tokens or instance.store_tokens
+            self._refreshes_left = 1 if loads else REFRESHES_MAX
         self._slots = Slots(instance.slots, setting.weights)
         self._cache = ShadowCache(instance, ranked)
         self._engine = Engine()
@@ -77,6 +81,7 @@ class ModelScheduler(BaseScheduler):
         """By the `id` of the order, since two may be equal."""
         self._peers: Mapping[str, Load] = {}
         self._last_load = Load(instance.name)
+        self._tariff = Tariff(instance, self._engine)
         self._jobs, self._jobs_k, self._reviewed_s = 0, 0.0, -inf
         self._token_s, self._slowness = Mean(10, 0.02), Mean(10, 1.0)
         self._predicted, self._observed = Mean(200), Mean(200)
@@ -84,14 +89,16 @@ class ModelScheduler(BaseScheduler):
 
     def on_directive(self, directive: Directive, now: float) -> None:
         if plan := directive.pools.get(self.instance.pool):
-            self._pacer.plan = plan
+            self._pacer.plan = self._tariff.plan = plan
             self._fit.follow(plan.costs)
+            self._fit.sees_prefills = not plan.shared
+            self._cache.share(plan.shared)
 
     def on_advice(
         self, chat: str, advice: Advice, transcript: Transcript | None, now: float
     ) -> None:
         if self._options.lifetime and advice.release:
-            self._cache.release(chat)
+            self._cache.release(chat, advice.moved)
         elif self._options.lifetime:
             self._cache.advise(chat, advice, now)
 
@@ -100,7 +107,8 @@ class ModelScheduler(BaseScheduler):
         assert job.chat is not None and transcript is not None
         context, declined = cache.find(job.chat, transcript), job.notes is not None
         k = context.size_k(transcript, self._fit.costs.k_per_byte)
-        done_k = cache.whole(min(cache.cached_k(context, transcript), k))
+        stored_k = hint.outlook.stored_k if hint.outlook else 0.0
+        done_k = cache.whole(min(max(cache.cached_k(context, transcript), stored_k), k))
         due_s = self._pacer.due_s(hint, self._token_s.value, now)
         job.notes = PacedRequest(context, transcript, hint, k, done_k, now, context.used_s, due_s)
         job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
@@ -110,6 +118,7 @@ class ModelScheduler(BaseScheduler):
         cache.advise(job.chat, None, now)
         if not self._options.priority:
             hint.length = Length.UNKNOWN
+        self._tariff.add(job.notes)
         if not declined and (peer := self._better_peer(job)):
             self._leaving[job] = peer
         else:
@@ -167,7 +176,9 @@ class ModelScheduler(BaseScheduler):
     def orders(self, now: float) -> Sequence[CacheOrder]:
         cache = self._cache
         # A refresh blocks a host tier's one loader, which pays only if a miss could ruin a turn.
-        worthwhile = self._slots.free and (self._pacer.plan.paced or not cache.tiered)
+        # With a store, most steps load anyway.
+        plan = self._pacer.plan
+        worthwhile = plan.shared or (self._slots.free and (plan.paced or not cache.tiered))
         while worthwhile and self._refreshes_left and (context := cache.to_refresh(now)):
             k, whole = context.k or context.held_k, context.transcript
             if whole and (done_k := cache.whole(min(context.held_k, k - 0.001))) > 0:
@@ -211,6 +222,9 @@ class ModelScheduler(BaseScheduler):
             cache.review(fit.costs, now)
         if self._reviewed_s == now or fit.samples < 5 * SETTLED:
             self._engine.review()
+        self._tariff.review(now)
+        if self._tariff.requests:  # Hosts fill servers to the brim, so this must be fresh.
+            cache.pinned_k = self._tariff.memory_k()
         settled, own = fit.samples >= SETTLED, bool(self.instance.cache_tokens)
         self._last_load = Load(
             self.instance.name,
@@ -232,6 +246,7 @@ class ModelScheduler(BaseScheduler):
             evict_age_s=cache.evict_age_s,
             recompute=self._recompute.update(now),
             memory_fill=1000 * cache.pinned_k / self.instance.cache_tokens if own else 0.0,
+            price=self._tariff.total,
         )
         return self._last_load
 
@@ -244,6 +259,8 @@ class ModelScheduler(BaseScheduler):
             if peer in peers:
                 self._forget(job, now)
                 self._cache.advise(job.notes.context.chat, _LEFT, now)
+                if self._pacer.plan.shared:
+                    self._cache.release(job.notes.context.chat, moved=True)
             else:
                 self._queue(job, now)
         return [(job, peer) for job, peer in leaving.items() if peer in peers]
@@ -269,6 +286,8 @@ class ModelScheduler(BaseScheduler):
             return
         else:
             lead_s = HEAD_START_S / width - self._pacer.weighted_s(request)
+            if request in self._tariff.requests:
+                lead_s = self._tariff.lead_s(request)
             self._slots.wait(job, from_s - lead_s * self._options.priority)
         if not request.setback_s and self._options.priority:
             self._fresh[job] = None
@@ -281,7 +300,8 @@ class ModelScheduler(BaseScheduler):
             if job is not self._slicing and job not in self._leaving:
                 del self._fresh[job]
                 length_s = job.hint.floor_s + job.hint.rest_s + 1
-                job.notes.setback_s = min(length_s * self._slowness.value / 2, SETBACK_MAX_S)
+                most_s = PRICED_SETBACK_MAX_S if self._pacer.plan.pausing else SETBACK_MAX_S
+                job.notes.setback_s = min(length_s * self._slowness.value / 2, most_s)
                 if not self._cold.discard(job):
                     self._slots.withdraw(job)
                 self._queue(job, now)
@@ -361,7 +381,8 @@ class ModelScheduler(BaseScheduler):
         self._recompute.add(min(max(again_s, 0.0), prefill_s))
         plain = timing.output_tokens > 0
         if since_s is not None:  # A first slice is also tokenised, and a context may be loaded.
-            loaded = self.instance.host_cache_tokens and request.came_s > since_s + LOADED_S
+            tiered = self.instance.host_cache_tokens or self._pacer.plan.shared
+            loaded = tiered and request.came_s > since_s + LOADED_S
             plain = timing.output_tokens > 1 and not (loaded and cached_k)
             if k and told >= 0:
                 self._predicted.add(min(request.done_k / k, 1.0))
@@ -383,6 +404,7 @@ class ModelScheduler(BaseScheduler):
     def _forget(self, job: Job, now: float) -> None:
         self._jobs, self._jobs_k = self._jobs - 1, self._jobs_k - job.notes.k
         self._pacer.forget(job.notes)
+        self._tariff.remove(job.notes)
         self._running.pop(job.notes, None)
         self._fresh.pop(job, None)
         self._cache.unpin(job.notes.context, now)
@@ -392,6 +414,15 @@ class ModelScheduler(BaseScheduler):
         request, plan, mine, slots = job.notes, self._pacer.plan, self._last_load, self._slots
         if not (self._peers and job.movable and self._options.migration) or job.moves:
             return None
+        if (price := self._tariff.requests.get(request)) is not None:
+            others, others_k, costs = self._jobs - 1, self._jobs_k - request.k, plan.costs
+            mine = replace(
+                mine, running=others, queued=0, price=max(self._tariff.total - price, 0.0),
+                decode_s=costs.decode_s * others + costs.decode_s_per_k * others_k,
+                backlog_s=max(self._engine.owed_s, mine.backlog_s),
+            )  # fmt: skip
+            common_k = self._cache.common_k(request.transcript)
+            return self._tariff.cheaper_peer(request, mine, self._peers, common_k)
         lost = request.context.count or is_crowded(mine, self.instance.slots)
         cold = 2 * request.done_k < request.k and lost
         if slots.free and not cold and mine.instance not in plan.slow:

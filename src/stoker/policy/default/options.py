@@ -25,6 +25,11 @@ class Options:
     yielding: float = 1
     refreshing: float = 1
 
+    prices: float = 0
+    """Lowers p99 slowdown by a third where servers share a store. It is off until it has been
+    measured on the drawn scenarios; turn it on for a pool with a store. See journal/prices.md."""
+    pausing: float = 1
+
     @classmethod
     def read(cls, options: Mapping[str, float]) -> "Options":
         known = [field.name for field in fields(cls)]

@@ -36,6 +36,8 @@ PRIORITY_MAX = 10
 """SGLang pre-empts across a wider gap."""
 FULL = 0.9
 """With running requests in this share of its memory, an engine makes new ones wait."""
+STORE_SLICES = 2
+"""With a store, brief turns keep away from prefills. Slices are then longer, and none yields."""
 _UNSENT = Sent(0.0)
 
 
@@ -101,6 +103,7 @@ class Pacer:
         """The length of its next slice. 0: the rest is too short to be worth slicing."""
         intake_s = self._engine.fit.costs.request(request.done_k)
         slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
+        slice_s *= STORE_SLICES if self.plan.shared else 1
         return slice_s if request.may_slice and self.todo_s(request) > 1.5 * slice_s else 0.0
 
     def is_overdue(self, request: PacedRequest, now: float) -> bool:
@@ -119,7 +122,7 @@ class Pacer:
         return older and harm_s + AHEAD_S > slack_s
 
     def protect(self, request: PacedRequest) -> None:
-        young = request.hint.floor_s < YOUNG_S and self.plan.paced
+        young = request.hint.floor_s < YOUNG_S and self.plan.paced and not self.plan.shared
         fit = self._engine.fit
         if young and self._yields and fit.is_learnt and fit.costs.stall > STALL_MIN:
             sent, hint, costs = request.sent, request.hint, fit.costs

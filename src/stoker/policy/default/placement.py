@@ -1,4 +1,7 @@
-"""Where a host sends each step. A warm chat stays, and a cold one goes where it costs least."""
+"""Where a host sends each step.
+
+In a pool with prices, every model step goes where it costs least. In any other, a warm chat stays.
+"""
 
 from __future__ import annotations
 
@@ -9,10 +12,13 @@ from math import exp, inf
 from xxhash import xxh3_64_intdigest
 
 from stoker.policy.default.options import Options
+from stoker.policy.default.prices import Quote, load_time_s, miss_toll, need_of
+from stoker.policy.default.store import FRESH_S, StoreWatch
 from stoker.policy.default.tables import remember
 from stoker.policy.fleet import Fleet, Member
 from stoker.policy.interface import StepInfo
-from stoker.protocol.signals import PoolPlan
+from stoker.protocol.outcomes import Timing
+from stoker.protocol.signals import UNLIMITED, Hint, PoolPlan
 from stoker.protocol.transcript import Transcript
 
 SAMPLE, HOLDERS_MAX, PREFIXES_MAX = 16, 16, 32_768
@@ -38,6 +44,12 @@ SETTLING_S = 8.0
 AGENT_DUTY = 0.7
 """The share of its time that a coding agent spends in its workspace."""
 HOSTS_MAX = 16
+STAY = 0.5
+"""With no store, a chat looks elsewhere only if its home costs this share of a move's toll."""
+DOUBT_S = 0.3
+"""A context whose expected loss is longer is sent in slices, which find out what is left."""
+LOST_MIN = 0.2
+"""A smaller shortfall is an error in counting tokens, or reasoning that a template left out."""
 
 
 @dataclass(slots=True)
@@ -52,6 +64,8 @@ class Unreported:
 class Placement:
     def __init__(self, fleet: Fleet, options: Options) -> None:
         self.unreported: defaultdict[str, Unreported] = defaultdict(Unreported)
+        self.quotes: dict[str, Quote] = {}
+        self.stores: defaultdict[str, StoreWatch] = defaultdict(StoreWatch)
         self._fleet = fleet
         self._options = options
         self._holders: OrderedDict[int, OrderedDict[str, float]] = OrderedDict()
@@ -83,11 +97,83 @@ class Placement:
         if best is None or not step.home_count:
             best = self._cheapest(step, transcript, prefixes, plan, now)
         if best is not None:
-            for _, key in prefixes:
-                holders = self._holders.get(key) or OrderedDict()
-                remember(self._holders, key, holders, PREFIXES_MAX)
-                remember(holders, best.instance.name, now, HOLDERS_MAX)
+            self._sent(prefixes, best, now)
         return best
+
+    def by_price(self, step: StepInfo, hint: Hint, plan: PoolPlan, now: float) -> Member | None:
+        """The server where the priced delay, to the step and to its neighbours, is least."""
+        transcript, outlook = step.transcript, hint.outlook
+        assert transcript is not None and outlook is not None
+        k, prefixes = transcript.sizes[-1] * plan.costs.k_per_byte, _prefixes(step, transcript)
+        common_k = transcript.sizes[min(len(transcript) - 1, 1)] * plan.costs.k_per_byte
+        need, known_k = need_of(hint, plan, k, common_k), k - step.notes.new_k
+        home = self._fleet.members.get(step.home or "") if step.home != step.instance else None
+        lost = self.stores[step.pool].lost(step.notes.idle_s) if step.home_count else 0.0
+        whole_s = plan.costs.prefill(common_k, known_k)
+        # For each server: the prefill that it would do again, and the time of its load.
+        options: dict[Member, tuple[float, float]] = {}
+        if plan.shared:
+            anywhere = lost * whole_s, (1 - lost) * load_time_s(plan, known_k - common_k)
+            options = dict.fromkeys(self._fleet.sample(step.pool, step.instance, SAMPLE), anywhere)
+            if home and step.notes.idle_s < FRESH_S:
+                options[home] = 0.0, 0.0
+            outlook.stored_k = known_k * (lost * whole_s < DOUBT_S)
+        else:
+            home = home if step.home_count else None
+            toll = miss_toll(plan) * (1 - lost) * whole_s
+            if not home or self._quote(home, plan).cost(need, lost * whole_s, 0.0) > STAY * toll:
+                for member, count in self._held_counts(step, prefixes, now).items():
+                    held_k = transcript.sizes[count] * plan.costs.k_per_byte
+                    options[member] = plan.costs.prefill(held_k, known_k), 0.0
+            if home:
+                options[home] = 0.0, 0.0  # If it has lost the context, it can offer the step on.
+        best, outlook.quoted, quotes = None, UNLIMITED, self.quotes
+        for member, (miss_s, load_s) in options.items():
+            quote = quotes.get(member.instance.name) or self._quote(member, plan)
+            if (cost := quote.cost(need, miss_s, load_s)) < outlook.quoted or best is None:
+                best, outlook.quoted = member, cost
+        if best is not None:
+            quotes[best.instance.name].book(need, options[best][0])
+            self._sent(prefixes, best, now)
+        return best
+
+    def watch(self, step: StepInfo, timing: Timing, plan: PoolPlan) -> None:
+        """Learn from what the engine had of a chat that had been answered before."""
+        member, agent = self._fleet.members.get(step.instance or ""), step.agent.notes
+        if not (member and step.home and step.home_count) or timing.cached_tokens < 0:
+            return
+        store, block_tokens = self.stores[step.pool], member.instance.block_tokens
+        if step.home != step.instance and agent.chat == step.chat:
+            store.moved(agent, timing, step.notes.idle_s, block_tokens)
+        if plan.shared or step.home == step.instance:
+            known = max(timing.prompt_tokens - 1000 * step.notes.new_k, 1.0)
+            lost = 1 - (timing.cached_tokens + block_tokens) / known
+            store.came_back(step.notes.idle_s, lost if lost > LOST_MIN else 0.0)
+
+    def probe(
+        self, step: StepInfo, transcript: Transcript, plan: PoolPlan, now: float
+    ) -> Member | None:
+        """Now and then a small chat goes to another server, to see whether that finds it."""
+        agent, home = step.agent.notes, self._fleet.members.get(step.home or "")
+        if plan.shared or not (home and agent.chat == step.chat) or step.instance:
+            return None
+        miss_s = plan.costs.prefill(0.0, transcript.sizes[-1] * plan.costs.k_per_byte)
+        block_tokens, servers = home.instance.block_tokens, plan.instances / self._hosts
+        if not self.stores[step.pool].probes(agent, block_tokens, miss_s, servers, now):
+            return None
+        return min(self._fleet.sample(step.pool, step.home), key=lambda member: member.busy)
+
+    def _quote(self, member: Member, plan: PoolPlan) -> Quote:
+        name = member.instance.name
+        if (quote := self.quotes.get(name)) is None:
+            quote = self.quotes[name] = Quote(member.instance, member.load, plan)
+        return quote
+
+    def _sent(self, prefixes: list[tuple[int, int]], member: Member, now: float) -> None:
+        for _, key in prefixes:
+            holders = self._holders.get(key) or OrderedDict()
+            remember(self._holders, key, holders, PREFIXES_MAX)
+            remember(holders, member.instance.name, now, HOLDERS_MAX)
 
     def tool(self, step: StepInfo, plan: PoolPlan) -> Member | None:
         if step.instance is None and (member := self._fleet.any(step.pool)):

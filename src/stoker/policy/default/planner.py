@@ -7,14 +7,17 @@ from collections.abc import Sequence
 from math import inf
 from statistics import fmean
 
+from stoker.policy.default.estimates import Average
 from stoker.policy.default.limits import PoolLimit, add_up, share_out
 from stoker.policy.default.options import Options
+from stoker.policy.default.store import is_shared
 from stoker.policy.default.strain import Strain
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
 from stoker.policy.interface import Setting
-from stoker.protocol.costs import Costs, pooled
+from stoker.protocol.costs import PRIOR, Costs, pooled
 from stoker.protocol.histogram import Histogram
 from stoker.protocol.signals import (
+    Demand,
     Directive,
     Instance,
     Load,
@@ -25,10 +28,17 @@ from stoker.protocol.signals import (
 
 COMPARE_S = 2.0
 """Costs and speeds change slowly, and sorting them is the dearest part of a round."""
+PRICE_S = 5.0
+"""The mean price is steadied over this time."""
+PAUSED_FILL, SPACIOUS_FILL = 0.8, 0.4
+"""Agents pause while all contexts at work fill less of the caches than the first. Below the second,
+those that pause keep no new session out."""
 PACE_NOISE = 1.1
 """An instance within this factor of its pool's pace is not slow."""
 BRIEF_S, BRIEF_SHARE = 3.0, 0.005
 """Pacing costs work, and pays only if turns this brief are common enough to show in the p99."""
+TURNS_MIN = 1 / BRIEF_SHARE
+"""Fewer turns cannot show that brief ones are rare."""
 SHORT_REPLY_QUANTILE = 0.03
 """At first, pacing may make this share of the steps that yield late."""
 SPENT, ADAPTING, YIELD_MIN, YIELD_MAX = 0.85, 0.004, 1 / 3, 2.0
@@ -41,6 +51,7 @@ class GlobalPlanner:
         self._weights = setting.weights
         self._limits: defaultdict[str, PoolLimit] = defaultdict(PoolLimit)
         self._strains: defaultdict[str, Strain] = defaultdict(Strain)
+        self._prices: defaultdict[str, Average] = defaultdict(lambda: Average(PRICE_S))
         self._learnt: dict[str, Summary] = {}
         """Each host's newest summary that had tallies."""
         self._kinds_due: list[str] = []
@@ -48,6 +59,7 @@ class GlobalPlanner:
         self._compared: dict[str, tuple[float, Costs, dict[str, float]]] = {}
         self._yields: dict[str, float] = {}
         self._paced: dict[str, bool] = {}
+        self._turns: defaultdict[str, float] = defaultdict(float)
         self._short_replies: dict[str, float] = {}
 
     def plan(
@@ -80,6 +92,7 @@ class GlobalPlanner:
                 for each in learnt:
                     if (demand := each.pools.get(pool)) and demand.replies:
                         replies.merge(demand.replies)
+                self._turns[pool] = floors.total
                 self._paced[pool] = floors.quantile(BRIEF_SHARE) < BRIEF_S
                 if replies.total >= SAMPLES_MIN:
                     self._short_replies[pool] = replies.quantile(SHORT_REPLY_QUANTILE)
@@ -123,6 +136,8 @@ class GlobalPlanner:
         # A host that is not heard is taken to be like the others.
         demand = add_up(demands, 1 / min(sum(each.share for each in summaries) or 1.0, 1.0))
         self._limits[name].update(plan, loads, slots, demand, now)
+        if self._options.prices and plan.cached and costs != PRIOR and costs.stall >= 0.5:
+            self._price(name, plan, loads, demands, now)
         share_out(plan, demand, self._weights)
         plan.strain = self._strains[name].update(demand, now)
         spare = 1 - (demand.late_per_s + 1e-9) / (SPENT * demand.bearable_per_s + 1e-9)
@@ -130,6 +145,22 @@ class GlobalPlanner:
         self._yields[name] = factor = min(max(factor, YIELD_MIN), YIELD_MAX)
         plan.short_reply_tokens *= factor
         return plan
+
+    def _price(
+        self, name: str, plan: PoolPlan, loads: Sequence[Load], demands: list[Demand], now: float
+    ) -> None:
+        """With no store, brief turns gain more by pacing and by the caches that pauses take."""
+        plan.probed, plan.shared = True, is_shared(demands)
+        plan.priced = plan.shared or not (plan.paced or self._turns[name] < TURNS_MIN)
+        plan.price = self._prices[name].update(fmean([load.price for load in loads]), now)
+        plan.goal = fmean([each.goal for each in demands if each.goal] or [plan.goal])
+        paused = sum(each.paused_k for each in demands) / (
+            sum(load.cache_k for load in loads) or inf
+        )
+        # With no store, a pause while prefill is short lets a cold chat evict a warm one.
+        keeps = plan.cache_fill + paused < PAUSED_FILL and (plan.shared or plan.cache_pressure < 1)
+        plan.pausing = plan.priced and keeps and bool(self._options.pausing)
+        plan.spacious = plan.pausing and plan.shared and plan.cache_fill + paused < SPACIOUS_FILL
 
 
 def _slow(loads: Sequence[Load]) -> dict[str, float]:

@@ -3,12 +3,17 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
+from itertools import islice
 
 from stoker.policy.interface import StepInfo
-from stoker.protocol.signals import Table, Tally
+from stoker.protocol.signals import Hint, Outlook, Table, Tally
 
 REST_SHARE = 0.3
 """A turn that has outlived its estimate is taken to need this share of its floor again."""
+PRIOR_SHARE = 0.2
+"""A turn is taken to be like others of its kind until it has done this share of their floor."""
+TOOLS_MAX = 32
+"""Of a wide turn's tools, only the oldest are looked at."""
 
 
 @dataclass(slots=True, eq=False)
@@ -33,6 +38,8 @@ class TurnProgress:
     """Those, and the ones that it is expected to. This and the rest are the limiter's."""
     running: int = 0
     held: dict[StepInfo, None] = field(default_factory=dict)
+    paused: int = 0
+    """Those of its running agents that wait for a result which has come."""
     booked: int = 0
     """The agents that it is expected to start after its first step."""
     counted: tuple[float, float] = (0.0, 0.0)
@@ -43,6 +50,11 @@ class TurnProgress:
     """It was let go only because it had stalled, so it still owes its wait."""
     held_at: int = 0
     """Its steps when it was last held."""
+    model_s: float = 0.0
+    tools_s: float = 0.0
+    """What its steps would have taken alone."""
+    tools: dict[StepInfo, float] = field(default_factory=dict)
+    """For each tool that an agent with a chat has sent: when its path would have begun."""
 
     @property
     def rest_s(self) -> float:
@@ -52,6 +64,13 @@ class TurnProgress:
     @property
     def length_s(self) -> float:
         return self.floor_s + self.rest_s + 1
+
+    def outlook(self, now: float) -> Outlook:
+        table, prior_s = self.table, PRIOR_SHARE * self.table.floor_s + 1e-3
+        model_s = self.model_s + prior_s * table.model_share
+        running_s = now - min(islice(self.tools.values(), TOOLS_MAX), default=now)
+        share = model_s / (self.model_s + self.tools_s + prior_s)
+        return Outlook(max(self.floor_s, running_s), table.floor_s, share)
 
     def slowdown(self, slowness: float, now: float) -> float:
         """What it is heading for, if it waits no more."""
@@ -75,7 +94,11 @@ class AgentProgress:
     """Its last chat, where that is, and when its last step ended."""
     waits_for: str = ""
     context_bytes: int = 0
-    """The size of its newest prompt."""
+    shared_bytes: int = 0
+    """The size of its newest prompt, and of the part that other chats had brought."""
+    prompt_tokens: int = 0
+    cached_tokens: int = -1
+    """Of its last model step."""
 
 
 @dataclass(slots=True, eq=False)
@@ -85,3 +108,9 @@ class StepProgress:
     """As its kind's tally counts it."""
     new_k: float = 0.0
     """The part of its prompt that no server has had."""
+    had_result: bool = False
+    """Its agent pauses at most once for it."""
+    idle_s: float = 0.0
+    """Since its chat's last step."""
+    hint: Hint | None = None
+    """From its placement by price, until it is sent."""

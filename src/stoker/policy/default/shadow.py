@@ -31,6 +31,8 @@ REFRESH_GAP_S = 3.0
 CORRECTION = 0.02
 """A surprise moves the capacity this far, since stated sizes have been wrong."""
 HITS_KEPT = 32
+STORE_SHARE = 0.85
+"""A shared store evicts by the whole pool's writes, so refreshes must come earlier."""
 UNADVISED = Advice(ranks=((0.0, 1.0), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003)))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
 UNADVISED_S = 8.0
@@ -94,16 +96,17 @@ class Context:
 
 class ShadowCache:
     def __init__(self, instance: Instance, ranked: bool) -> None:
-        self._stated_k = max(instance.cache_tokens, instance.host_cache_tokens) / 1000
+        beyond = max(instance.host_cache_tokens, instance.store_tokens)
+        self._stated_k = max(instance.cache_tokens, beyond) / 1000
         self.capacity_k = self._stated_k or 32.0 * instance.slots
         self._most_k = (
             self.capacity_k if ranked else inf
         )  # Others may have a tier that is not told.
         self.block_k = max(instance.block_tokens, 1) / 1000
-        self.tiered = instance.host_cache_tokens > instance.cache_tokens
+        self.tiered = beyond > instance.cache_tokens
         self.orders: list[CacheOrder] = []
         self.working, self.working_k, self.pinned_k, self.evict_age_s = 0, 0.0, 0.0, 3600.0
-        self._ranked, self._costs = ranked, PRIOR
+        self._ranked, self._costs, self._shared = ranked, PRIOR, False
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._heads: dict[int, Head] = {}
         self._ended: OrderedDict[Context, None] = OrderedDict()
@@ -210,10 +213,20 @@ class ShadowCache:
             context.advice, context.advised_s = advice, now
             self._rank(context, now)
 
-    def release(self, chat: str) -> None:
+    def release(self, chat: str, moved: bool = False) -> None:
+        """A shared store has one copy of a context, which counts where its chat has `moved`."""
         self.orders.append(Evict(chat))
         if context := self._chats.pop(chat, None):
             self._bury(context)
+            if moved and not context.users:
+                self._drop(context)
+
+    def share(self, shared: bool) -> None:
+        """With a shared store, this is the picture of one server's part of it."""
+        if shared != self._shared:
+            factor = STORE_SHARE if shared else 1 / STORE_SHARE
+            self._shared, self._stated_k = shared, self._stated_k * factor
+            self.capacity_k *= factor
 
     def check(
         self, context: Context, expected_k: float, cached_k: float, used_s: float, sent_s: float
@@ -265,8 +278,8 @@ class ShadowCache:
                 )
             ):
                 working.append(context)
-        self.working, self.working_k = len(working), _together_k(working)
-        self.pinned_k = _together_k([context for context in working if context.users])
+        self.working, self.working_k = len(working), together_k(working)
+        self.pinned_k = together_k([context for context in working if context.users])
         self._price, self._costs = 0.0, costs
         excess_k = max(self._used_k, (1 - MARGIN) * self.capacity_k) - KEEP * self.capacity_k
         if self._used_k > KEEP**2 * self.capacity_k and not self._ranked:
@@ -353,7 +366,7 @@ class ShadowCache:
                     del self._heads[head.digest]
 
 
-def _together_k(contexts: list[Context]) -> float:
+def together_k(contexts: list[Context]) -> float:
     """With what they share counted once. A context that is lost may be less than its heads."""
     own_k = sum([max(max(c.k, c.held_k) - sum(map(_K, c.heads)), 0.0) for c in contexts])
     heads = dict.fromkeys(chain.from_iterable([c.heads for c in contexts]))

@@ -90,6 +90,7 @@ def tabulate(tallies: Iterable[Tally]) -> Table:
         width=max((total.width - total.widest) / max(begun - 1, 1.0), 1.0),
         pools=tuple(pool for pool, used in total.pools.items() if used >= POOL_SHARE * begun),
         floor_s=total.floors.quantile(LOW_QUANTILE),
+        model_share=(total.model_s + 1e-3) / (total.model_s + total.tools_s + 1e-3),
         waits={
             name: Wait(waits.mean, waits.quantile(0.5), ranks_by_age(waits))
             for name, waits in total.waits.items()
@@ -103,6 +104,8 @@ def _add(total: Tally, tally: Tally, weight: float) -> None:
     for name, steps in tally.steps.items():
         count_steps(total, name, weight * steps, weight * tally.short[name])
     total.width += weight * tally.width
+    total.model_s += weight * tally.model_s
+    total.tools_s += weight * tally.tools_s
     total.widest = max(total.widest, tally.widest)
     total.floors.merge(tally.floors, weight)
     for pool, used in tally.pools.items():

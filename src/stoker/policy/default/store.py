@@ -1,0 +1,77 @@
+"""Finds out whether a pool's servers share a store of KV blocks, and how long contexts last.
+
+No engine says so. But `cached_tokens` counts the blocks that were loaded from a store, so a chat
+that changes server shows whether the new one found what only the old one had computed.
+"""
+
+from collections.abc import Sequence
+from math import log2
+
+from stoker.policy.default.progress import AgentProgress
+from stoker.protocol.outcomes import Timing
+from stoker.protocol.signals import Demand
+
+PROBE_SHARE, PROBE_MAX_S = 0.001, 2.0
+"""A probe moves a chat just to see. Those that miss may take this share of the pool's time, and
+none is of a context that takes longer than this to compute."""
+FRESH_S = 60.0
+"""A context that has been idle for longer may be gone from a store too, so it proves nothing."""
+FRESH_BLOCKS, BLOCK_TOKENS_MIN = 2, 16
+"""Only whole blocks are stored, so less new text than this proves nothing."""
+FOUND_MIN, MOVES_MIN = 0.8, 2.5
+"""A pool shares a store while so many of its moved chats are found, among at least so many."""
+FADING = 0.97
+"""Each sample leaves this much of the weight of those before it."""
+
+
+class StoreWatch:
+    """One host's evidence on one pool."""
+
+    def __init__(self) -> None:
+        self.moves = self.found = 0.0
+        """Recent chats that changed server, and those whose context the new one had."""
+        self._probe_s = 0.0
+        self._lost: dict[int, tuple[float, float]] = {}
+        """For each length of idleness: the chats that came back, and what they had lost."""
+
+    def probes(
+        self, agent: AgentProgress, block_tokens: int, miss_s: float, servers: float, now: float
+    ) -> bool:
+        """Whether to move this agent's chat. `servers` is this host's part of the pool."""
+        if now < self._probe_s or miss_s > PROBE_MAX_S or now > agent.left_s + FRESH_S:
+            return False
+        if probes := _can_tell(agent, block_tokens):
+            self._probe_s = now + max(miss_s, PROBE_MAX_S / 10) / (PROBE_SHARE * servers)
+        return probes
+
+    def moved(self, agent: AgentProgress, timing: Timing, idle_s: float, block_tokens: int) -> None:
+        """A step has ended on another server than its agent's last, of the same chat."""
+        if idle_s < FRESH_S and _can_tell(agent, block_tokens):
+            found = 2 * timing.cached_tokens > agent.cached_tokens + agent.prompt_tokens
+            self.moves, self.found = FADING * self.moves + 1, FADING * self.found + found
+            if found:
+                self._probe_s = 0.0
+
+    def came_back(self, idle_s: float, lost_share: float) -> None:
+        """A step has ended on a server that could have had its context."""
+        came, lost = self._lost.get(_bin(idle_s), (0.0, 0.0))
+        self._lost[_bin(idle_s)] = FADING * came + 1, FADING * lost + lost_share
+
+    def lost(self, idle_s: float) -> float:
+        """The share of a context that is expected to be gone when it has been idle so long."""
+        came, lost = self._lost.get(_bin(idle_s), (0.0, 0.0))
+        return lost / (came + 1)
+
+
+def is_shared(demands: Sequence[Demand]) -> bool:
+    moves = sum(demand.moves for demand in demands)
+    return moves >= MOVES_MIN and sum(demand.found for demand in demands) >= FOUND_MIN * moves
+
+
+def _can_tell(agent: AgentProgress, block_tokens: int) -> bool:
+    least = FRESH_BLOCKS * max(block_tokens, BLOCK_TOKENS_MIN)
+    return agent.cached_tokens >= 0 and agent.prompt_tokens - agent.cached_tokens >= least
+
+
+def _bin(idle_s: float) -> int:
+    return int(2 * log2(1 + max(idle_s, 0.0) / 8))
