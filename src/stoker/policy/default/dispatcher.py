@@ -168,13 +168,13 @@ class HostDispatcher(StickyDispatcher):
         step.notes = StepProgress(agent.path_s or turn.inherited_s, name)
         if (transcript := step.transcript) is not None:
             known = transcript.sizes[self._placement.known_count(step, transcript)]
-            per_byte = limiter.pools[step.pool].plan.costs.k_per_byte
-            step.notes.new_k = (transcript.sizes[-1] - known) * per_byte
-            agent.context_bytes = transcript.sizes[-1]
+            plan, agent.context_bytes = limiter.pools[step.pool].plan, transcript.sizes[-1]
+            step.notes.new_k = (agent.context_bytes - known) * plan.costs.k_per_byte
             if not step.home_count:
                 agent.shared_bytes = known
-            idle_s = step.agent.turn.idle_s * self.setting.speed + now - turn.began_s
-            step.notes.idle_s = now - agent.left_s if agent.chat == step.chat else idle_s
+            if plan.probed:
+                idle_s = step.agent.turn.idle_s * self.setting.speed + now - turn.began_s
+                step.notes.idle_s = now - agent.left_s if agent.chat == step.chat else idle_s
             if agent.waits_for:
                 _waited(turn, agent.waits_for, now - agent.left_s)
                 agent.waits_for = ""
@@ -264,9 +264,9 @@ class HostDispatcher(StickyDispatcher):
 
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
         agent: AgentProgress = step.agent.notes
-        if agent.chat:
+        if step.notes.had_result:
             self._pauses.withdraw(step)
-            agent.turn.tools.pop(step, None)
+        agent.turn.tools.pop(step, None)
         self._count_gone(step)
         self._limiter.end(step)
         if step.stateful:
@@ -283,7 +283,8 @@ class HostDispatcher(StickyDispatcher):
         if step.chat is not None:
             if plan.probed:
                 self._placement.watch(step, timing, plan)
-            agent.prompt_tokens, agent.cached_tokens = timing.prompt_tokens, timing.cached_tokens
+                agent.prompt_tokens = timing.prompt_tokens
+                agent.cached_tokens = timing.cached_tokens
             agent.chat, agent.home, agent.left_s = step.chat, step.instance or "", now
             if timing.prompt_tokens and timing.output_tokens > 0:
                 self._replies[step.pool].add(timing.output_tokens)

@@ -107,8 +107,8 @@ class ModelScheduler(BaseScheduler):
         assert job.chat is not None and transcript is not None
         context, declined = cache.find(job.chat, transcript), job.notes is not None
         k = context.size_k(transcript, self._fit.costs.k_per_byte)
-        stored_k = hint.outlook.stored_k if hint.outlook else 0.0
-        done_k = cache.whole(min(max(cache.cached_k(context, transcript), stored_k), k))
+        done_k = cache.cached_k(context, transcript)
+        done_k = cache.whole(min(max(done_k, hint.outlook.stored_k) if hint.outlook else done_k, k))
         due_s = self._pacer.due_s(hint, self._token_s.value, now)
         job.notes = PacedRequest(context, transcript, hint, k, done_k, now, context.used_s, due_s)
         job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
@@ -118,7 +118,8 @@ class ModelScheduler(BaseScheduler):
         cache.advise(job.chat, None, now)
         if not self._options.priority:
             hint.length = Length.UNKNOWN
-        self._tariff.add(job.notes)
+        if hint.outlook:
+            self._tariff.add(job.notes)
         if not declined and (peer := self._better_peer(job)):
             self._leaving[job] = peer
         else:
@@ -175,11 +176,7 @@ class ModelScheduler(BaseScheduler):
 
     def orders(self, now: float) -> Sequence[CacheOrder]:
         cache = self._cache
-        # A refresh blocks a host tier's one loader, which pays only if a miss could ruin a turn.
-        # With a store, most steps load anyway.
-        plan = self._pacer.plan
-        worthwhile = plan.shared or (self._slots.free and (plan.paced or not cache.tiered))
-        while worthwhile and self._refreshes_left and (context := cache.to_refresh(now)):
+        while self._refreshes_left and self._refreshes_pay() and (context := cache.to_refresh(now)):
             k, whole = context.k or context.held_k, context.transcript
             if whole and (done_k := cache.whole(min(context.held_k, k - 0.001))) > 0:
                 transcript = whole.prefix(context.count + 1 if context.count else len(whole))
@@ -272,6 +269,12 @@ class ModelScheduler(BaseScheduler):
         self._cache.check_invariants()
         waiting = self._slots.queued + len(self._cold) + len(self._leaving)
         assert self._jobs == self.instance.slots - self._slots.free + waiting
+
+    def _refreshes_pay(self) -> bool:
+        """A refresh blocks a host tier's one loader, which pays only if a miss could ruin a turn.
+        With a store, most steps load anyway."""
+        plan = self._pacer.plan
+        return plan.shared or (self._slots.free > 0 and (plan.paced or not self._cache.tiered))
 
     def _queue(self, job: Job, now: float) -> None:
         request: PacedRequest = job.notes
@@ -404,7 +407,8 @@ class ModelScheduler(BaseScheduler):
     def _forget(self, job: Job, now: float) -> None:
         self._jobs, self._jobs_k = self._jobs - 1, self._jobs_k - job.notes.k
         self._pacer.forget(job.notes)
-        self._tariff.remove(job.notes)
+        if job.hint.outlook:
+            self._tariff.remove(job.notes)
         self._running.pop(job.notes, None)
         self._fresh.pop(job, None)
         self._cache.unpin(job.notes.context, now)

@@ -101,10 +101,12 @@ class Pacer:
 
     def slice_s(self, request: PacedRequest) -> float:
         """The length of its next slice. 0: the rest is too short to be worth slicing."""
+        if not request.may_slice:
+            return 0.0
         intake_s = self._engine.fit.costs.request(request.done_k)
         slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
         slice_s *= STORE_SLICES if self.plan.shared else 1
-        return slice_s if request.may_slice and self.todo_s(request) > 1.5 * slice_s else 0.0
+        return slice_s if self.todo_s(request) > 1.5 * slice_s else 0.0
 
     def is_overdue(self, request: PacedRequest, now: float) -> bool:
         """Slices have taken as long as the rest will. Any more would make a short step late."""

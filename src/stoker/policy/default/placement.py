@@ -170,10 +170,15 @@ class Placement:
         return quote
 
     def _sent(self, prefixes: list[tuple[int, int]], member: Member, now: float) -> None:
+        name, table = member.instance.name, self._holders
         for _, key in prefixes:
-            holders = self._holders.get(key) or OrderedDict()
-            remember(self._holders, key, holders, PREFIXES_MAX)
-            remember(holders, member.instance.name, now, HOLDERS_MAX)
+            if key in table and name in (holders := table[key]):  # The usual case, spelt out.
+                table.move_to_end(key)
+                holders.move_to_end(name)
+                holders[name] = now
+            else:
+                holders = remember(table, key, table.get(key) or OrderedDict(), PREFIXES_MAX)
+                remember(holders, name, now, HOLDERS_MAX)
 
     def tool(self, step: StepInfo, plan: PoolPlan) -> Member | None:
         if step.instance is None and (member := self._fleet.any(step.pool)):

@@ -30,9 +30,8 @@ class Tariff:
         self._repriced_s = 0.0
 
     def add(self, request: PacedRequest) -> None:
-        if request.hint.outlook is not None:
-            self.requests[request] = price = price_of(request.hint, self.plan, request.k)
-            self.total += price
+        self.requests[request] = price = price_of(request.hint, self.plan, request.k)
+        self.total += price
 
     def remove(self, request: PacedRequest) -> None:
         price = self.requests.pop(request, 0.0)
