@@ -265,8 +265,6 @@ class PoolPlan(Struct):
     """The mean `limit` of the last minutes, over the present one."""
     strain: float = 0.0
     """From 0 to 1: how far its users' late steps have gone beyond what is promised."""
-    cache_pressure: float = 0.0
-    """The part of `pressure` that comes of prefill and lost contexts."""
     probed: bool = False
     """Its requests slow each other, so hosts find out whether it has a shared store."""
     priced: bool = False

@@ -42,7 +42,8 @@ class PoolLimit:
     def __init__(self) -> None:
         self._running, self._pressure = Average(AVERAGING_S), Average(AVERAGING_S)
         self._shown, self._backlog = Average(SHOWING_S), Average(SHOWING_S)
-        self._caches = Average(SHOWING_S)
+        self.caches = Average(SHOWING_S)
+        """The part of the pressure that comes of prefill and lost contexts."""
         self._steady = Average(STEADY_S)
         self._most = 0.0
 
@@ -55,12 +56,14 @@ class PoolLimit:
         plan.pressure, queued = busy, demand.wanting > QUEUED * running
         if plan.cached:
             shown = min(running, self._shown.update(running, now))
-            busy = max(busy, fmean([load.memory_fill for load in loads]) * 1.1)
+            # Only steps that are placed by price go where the memory is.
+            unevenness = 1.0 if plan.priced and plan.shared else 1.1
+            busy = max(busy, fmean([load.memory_fill for load in loads]) * unevenness)
             # Agents that stand in a queue ask for no more prefill until they are served.
             served = max(1 - sum(load.queued for load in loads) / (running + 1), 0.3)
             caches = self._cache_pressure(plan, loads, served, now)
             plan.pressure = max(busy / SLOTS_MAX, caches)
-            plan.cache_pressure = self._caches.update(caches, now)
+            self.caches.update(caches, now)
         usual = self._running.update(running / slots, now) * slots  # Instances come and go.
         pressure = self._pressure.update(plan.pressure, now)
         if plan.cached and pressure < 1 and queued:

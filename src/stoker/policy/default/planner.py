@@ -30,7 +30,7 @@ COMPARE_S = 2.0
 """Costs and speeds change slowly, and sorting them is the dearest part of a round."""
 PRICE_S = 5.0
 """The mean price is steadied over this time."""
-PAUSED_FILL, SPACIOUS_FILL = 0.8, 0.4
+PAUSED_FILL, SPACIOUS_FILL = 0.95, 0.45
 """Agents pause while all contexts at work fill less of the caches than the first. Below the second,
 those that pause keep no new session out."""
 PACE_NOISE = 1.1
@@ -135,9 +135,9 @@ class GlobalPlanner:
         demands = [each.pools[name] for each in summaries if name in each.pools]
         # A host that is not heard is taken to be like the others.
         demand = add_up(demands, 1 / min(sum(each.share for each in summaries) or 1.0, 1.0))
-        self._limits[name].update(plan, loads, slots, demand, now)
         if self._options.prices and plan.cached and costs != PRIOR and costs.stall >= 0.5:
             self._price(name, plan, loads, demands, now)
+        self._limits[name].update(plan, loads, slots, demand, now)
         share_out(plan, demand, self._weights)
         plan.strain = self._strains[name].update(demand, now)
         spare = 1 - (demand.late_per_s + 1e-9) / (SPENT * demand.bearable_per_s + 1e-9)
@@ -158,7 +158,8 @@ class GlobalPlanner:
             sum(load.cache_k for load in loads) or inf
         )
         # With no store, a pause while prefill is short lets a cold chat evict a warm one.
-        keeps = plan.cache_fill + paused < PAUSED_FILL and (plan.shared or plan.cache_pressure < 1)
+        safe = plan.shared or self._limits[name].caches.value < 1
+        keeps = safe and plan.cache_fill + paused < PAUSED_FILL
         plan.pausing = plan.priced and keeps and bool(self._options.pausing)
         plan.spacious = plan.pausing and plan.shared and plan.cache_fill + paused < SPACIOUS_FILL
 
