@@ -14,6 +14,7 @@ from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.proposals import Proposals
 from stoker.host.storage.history import weight
 from stoker.host.storage.records import Restarted
+from stoker.protocol.transcript import Transcript
 from tests.host.rig import crash_hosts, make_app, noise, reach_state, simulated, stored_bytes, turn
 from tests.host.test_shipping import broken, deploy
 
@@ -109,6 +110,22 @@ async def test_a_restart_writes_and_sends_only_what_its_turn_added(c, between, n
     assert len({each.chat for each in noted["prompts"]}) == 1
     assert [len(each.messages) for each in noted["prompts"]] == [3] + [2] * 7
     assert c.runs["restored"] == 0 or between != "nothing"
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@simulated()
+async def test_a_child_sends_only_what_its_server_lacks(c, is_lost, noted, monkeypatch):
+    monkeypatch.setattr(
+        Dispatch, "place", lambda self, step: self._servers["model-0" if step.chat else "box-0"]
+    )
+    session = await opened(c)
+    for n in range(5):
+        await turn(session, f"m{n}")
+    if is_lost:
+        monkeypatch.setattr(Transcript, "starts_with", lambda *_: False)
+    noted["prompts"].clear()
+    assert await turn(session, "child") == "17:child 6"
+    assert [len(each.messages) for each in noted["prompts"]] == [1] + [17] * is_lost
 
 
 @simulated()

@@ -67,14 +67,15 @@ class Chats:
     def extend(self, prompt: ChatDelta, lend: bool, warmable: bool = True) -> Transcript | None:
         """The whole prompt, or None if its base is not here."""
         chat = self._chats.get(prompt.chat)
+        base = self._chats.get(prompt.source) if prompt.source else chat
         if prompt.base_count == 0:
             transcript = Transcript(seed=prompt.base_digest)
-        elif chat is None or not chat.transcript.starts_with(prompt.base_count, prompt.base_digest):
+        elif base is None or not base.transcript.starts_with(prompt.base_count, prompt.base_digest):
             return None
-        elif chat.lent or len(chat.transcript.messages) > prompt.base_count:
-            transcript = chat.transcript.prefix(prompt.base_count)
+        elif base is not chat or base.lent or len(base.transcript.messages) > prompt.base_count:
+            transcript = base.transcript.prefix(prompt.base_count)
         else:
-            transcript = chat.transcript
+            transcript = base.transcript
         for message in prompt.messages:
             transcript.append(message)
         if chat is None:

@@ -32,6 +32,8 @@ class ChatDelta(Wire, tag="Prompt"):
     """An engine without salts may serve it all the same. The result then has `cache_shared`."""
     verbatim: bool = False
     """A gateway client wrote the messages, and gets the reply as it is."""
+    source: str = ""
+    """If the base is not the chat's own: the chat of the same session that has it."""
 
 
 class Target(Wire):

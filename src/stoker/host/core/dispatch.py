@@ -10,6 +10,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.elsewhere import awaits_longer, candidates, has_waited_out, patience_s
 from stoker.host.core.fleet import InstanceState, NodeState
+from stoker.host.core.homes import source_at
 from stoker.host.core.lifecycle import move
 from stoker.host.core.live import LiveTexts
 from stoker.host.core.pauses import Pauses
@@ -283,10 +284,13 @@ class Dispatch:
             whole, call.chat.is_borrowed = whole or call.chat.is_borrowed, False
         known = call.chat.home == step.instance and not whole
         base = min(call.chat.home_count, len(transcript.messages)) if known else 0
+        source = ""
+        if not (base or whole or verbatim):
+            base, source = source_at(step.instance, step.future.owner, transcript)
         salt, optional = session.salt
         return ChatDelta(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
-            salt, False, step.suspicion, optional, verbatim,
+            salt, False, step.suspicion, optional, verbatim, source,
         )  # fmt: skip
 
     def _invoke(self, step: StepState, whole: bool) -> Invoke:

@@ -1,4 +1,4 @@
-"""Keeps a chat on the server that has it cached, through its agent's restarts.
+"""Keeps a chat on the server that has it cached, through its agent's restarts and its copies.
 
 A server knows a chat by a name that has the chat's number in it. So the next run's first chat to
 continue a carried one takes over that number. It goes by content, since the chat that is carried
@@ -11,9 +11,11 @@ from array import array
 
 from stoker.host.core.state import AgentState, FutureState
 from stoker.host.storage.carried import Carried, Home
-from stoker.protocol.transcript import shared_count
+from stoker.protocol.transcript import Transcript, shared_count
 from stoker.workflow.calls import ChatState, PassedChat
 
+SOURCED_BYTES_MIN = 16_000
+"""Less is sent again, which is cheaper than the risk that the controller must ask for it."""
 ANSWERED_MAX = 32
 """An agent that copies a chat at each step must not keep the digests of every copy."""
 
@@ -28,12 +30,17 @@ def note_answer(agent: AgentState, future: FutureState) -> None:
         del answered[next(iter(answered))]
 
 
-def to_carry(agent: AgentState, chats: tuple[PassedChat, ...]) -> dict[str, Home]:
-    """The home of each chat that has one, by its key."""
-    candidates = {home: digests for home, digests, _ in agent.homes}
+def _known(agent: AgentState) -> dict[Home, array[int]]:
+    known = {home: digests for home, digests, _ in agent.homes}
     for number, (digests, count) in agent.answered.items():
         if (instance := agent.chats[number].home) is not None:
-            candidates[Home(instance, number, count)] = digests
+            known[Home(instance, number, count)] = digests
+    return known
+
+
+def to_carry(agent: AgentState, chats: tuple[PassedChat, ...]) -> dict[str, Home]:
+    """The home of each chat that has one, by its key."""
+    candidates = _known(agent)
     homes: dict[str, Home] = {}
     for chat in sorted(chats, key=lambda each: -each.state.transcript.sizes[-1]):
         own = chat.state.transcript.digests
@@ -50,6 +57,19 @@ def inherit(agent: AgentState, carried: Carried) -> None:
         if (home := label.home) is not None:
             size = array("Q", given.sizes)[home.count]
             agent.homes.append((home, array("Q", given.digests), size))
+
+
+def source_at(instance: str | None, agent: AgentState, transcript: Transcript) -> tuple[int, str]:
+    """For a copy or a child's chat: the most of its messages that this instance should have under
+    another chat's name, and that name. The controller checks their digest."""
+    best, owner = (0, ""), agent if transcript.sizes[-1] >= SOURCED_BYTES_MIN else None
+    while owner is not None:
+        for home, digests in _known(owner).items():
+            if home.instance == instance:
+                count = min(shared_count(transcript.digests, digests), home.count)
+                best = max(best, (count, owner.key("#", home.number)))
+        owner = owner.caller.owner if owner.caller else None
+    return best if transcript.sizes[best[0]] >= SOURCED_BYTES_MIN else (0, "")
 
 
 def claim(agent: AgentState, chat: ChatState) -> None:
