@@ -43,9 +43,10 @@ async def test_a_session_that_slept_while_its_tenant_was_private_stays_private(c
     del c.config.tenants["bank"]
     restart(c)
 
-    async def has_failed():
-        return (await session.status()).state == "failed"
+    async def is_refused():
+        status = await session.status()
+        return status.state == "parked" and "NoPrivateCache" in status.error.message
 
     await session.send("the offer")
-    await reach(has_failed)
+    await reach(is_refused)
     assert not served

@@ -183,7 +183,7 @@ def test_a_reply_is_not_compared_with_every_other_of_the_same_text(monkeypatch):
     known, history = replies.Replies(), []
     for number in range(100):
         history.append({"role": "user", "content": "Next"})
-        known.add(history, thinking(str(number)))
+        known.add(history, len(history), thinking(str(number)))
         history.append(thinking(str(number)))
     for name in "gist", "_reasoning":
         monkeypatch.setattr(replies, name, Mock(wraps=getattr(replies, name)))
