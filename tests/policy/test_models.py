@@ -49,6 +49,24 @@ def test_a_huge_prompt_in_slices_does_not_hold_up_a_young_turn(engine, slicing):
     assert took_s(server.timing(huge)) < 11
 
 
+@pytest.mark.parametrize("engine", ["batched", "lane"])
+def test_an_engine_that_proves_fast_is_soon_sent_huge_prompts_whole(engine):
+    server, slices = Server(engine, time_factor=0.001, cache_tokens=1 << 22), []
+    for name in "abc":
+        server.answer(name, chat((name, 500_000)), new_s=70)
+        slices.append(server.warms - sum(slices))
+    assert slices[0] <= 2 and slices[1:] == [0, 0]
+
+
+def test_slices_that_were_quick_because_they_were_cached_prove_nothing():
+    server = Server().follow()
+    server.answer("first", chat(("common", 100_000)), new_s=4)
+    server.answer("fork", chat(("common", 100_000), ("more", 50)))
+    server.ask("huge", chat(("text", 150_000)), new_s=8)
+    server.wait(1)
+    assert took_s(server.answer("small", chat(("hello", 50)), floor_s=0)) < 1
+
+
 @pytest.mark.parametrize("yielding", [0, 1])
 def test_slices_yield_to_a_young_turn_that_would_fall_behind(yielding):
     server = Server(options={"yielding": yielding}).follow()

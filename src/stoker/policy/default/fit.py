@@ -19,6 +19,8 @@ RANGE = 1000
 SETTLED = 40
 """With fewer requests than this, the pool's costs are better than a server's own."""
 LONG_TOKENS = 100
+TIMED_S = 0.1
+"""A shorter prefill is lost in the rest of its request's time."""
 TEMPLATE_BYTES = 150
 """About what a chat template adds to a prompt."""
 _PRIOR = astuple(PRIOR)[:-1]
@@ -138,6 +140,21 @@ class Engine:
         self._prefilled: tuple[float, ...] = (0.0,) * 4
         self._at_s = self._unanswered_s = self._merit = 0.0
         self._lesson: tuple[Sent, EngineWork, _Prefill, int, float] | None = None
+        self._timed = 0.0, 0.0, 1.0
+        """The last long prefill that is known to have been computed: from, to, and its seconds."""
+
+    @property
+    def haste(self) -> float:
+        """How many times quicker than the costs say that prefill was, if over twice. The costs take
+        dozens of requests to learn of a fast engine, but one that was quick cannot lie."""
+        start_k, end_k, took_s = self._timed
+        haste = self.fit.costs.prefill(start_k, end_k) / took_s
+        return haste if haste > 2 else 1.0
+
+    def computed(self, sent: Sent, start_k: float, end_k: float) -> None:
+        """The server says that the request which has just ended had only `start_k` cached."""
+        if self.fit.costs.prefill(start_k, end_k) > TIMED_S:
+            self._timed = start_k, end_k, self._at_s - sent.at_s + 1e-6
 
     def advance(self, now: float) -> None:
         costs, passed_s, self._at_s = self.fit.costs, now - self._at_s, now

@@ -392,6 +392,8 @@ class ModelScheduler(BaseScheduler):
                 self._observed.add(cached_k / k)
                 idle = since_s, request.sent.at_s
                 self._rebook(self._cache.check(request.context, request.done_k, cached_k, *idle))
+        if told >= 0:
+            self._engine.computed(request.sent, cached_k, k)
         if k and plain:
             self._engine.note(request.sent, cached_k, k, timing.output_tokens)
         return cached_k

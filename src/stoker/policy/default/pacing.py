@@ -104,7 +104,8 @@ class Pacer:
         if not request.may_slice:
             return 0.0
         intake_s = self._engine.fit.costs.request(request.done_k)
-        slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
+        stride = max(request.stride, self._engine.haste)
+        slice_s = stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
         slice_s *= STORE_SLICES if self.plan.shared else 1
         return slice_s if self.todo_s(request) > 1.5 * slice_s else 0.0
 
