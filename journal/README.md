@@ -183,6 +183,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Serving agents that know nothing of Stoker](gateway.md)
 - [Three APIs on one inner request](gateway-three-apis.md)
 - [Gateway requests that are not stored](gateway-direct-calls.md)
+- [Large gateway requests: needless slices, and chats that a host has read](gateway-large-requests.md)
 - [The gateway sends exactly what it was sent](gateway-exact-requests.md)
 - [Running other frameworks' agents](framework-integrations.md)
 - [anyio's task groups in an agent](anyio-in-agents.md)
