@@ -293,13 +293,14 @@ def test_a_call_that_outgrows_a_context_goes_to_a_longer_one(outcome):
 @pytest.mark.parametrize("goes_on", [True, False], ids=["its own", "another client's"])
 def test_only_a_server_that_abandoned_requests_fill_is_passed_over(goes_on):
     async def main(fleet):
-        sessions = [await fleet.client.open("ask", {"text": "15"}) for _ in range(4)]
+        # One session fills every slot. Of four, the last might not be admitted in time.
+        session = await fleet.client.open("ask_at_once", {"text": "15", "count": 4})
         await asyncio.sleep(1)
+        assert [server.running for server in fleet] == [2, 2]
         fleet[0].lost = -2
         if goes_on:
             fleet[0].lane = asyncio.Semaphore(0)
-        for session in sessions:
-            await session.cancel()
+        await session.cancel()
         assert max(await fleet.ask_many(20, gap_s=0.2)) < 4
         assert ("m0 is still busy" in await fleet.warnings(after_s=60)) is goes_on
         assert ("m0" in await servers_used(fleet)) is not goes_on

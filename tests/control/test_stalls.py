@@ -26,6 +26,11 @@ async def ask(text: str, retries: int = 0, limit_s: float | None = None) -> str:
         return f"{error.kind}: {error.message}"
 
 
+@app.agent
+async def ask_at_once(text: str, count: int) -> list[str]:
+    return await asyncio.gather(*(model.ask(text) for _ in range(count)))
+
+
 def now():
     return asyncio.get_running_loop().time()
 
