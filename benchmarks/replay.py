@@ -16,6 +16,7 @@ import stoker
 from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.workflow.calls import CallKind, RunStart
 
+AGENTS = "tools", "guarded", "chatting", "offering", "dicts", "developer", "fan_out", "queued"
 REPEATS = 7
 TEXT = "x" * 1000
 
@@ -66,6 +67,32 @@ async def developer(count: int) -> None:
     box, chat, log = Workspace(), model.chat("system"), TEXT
     for _ in range(count // 2):
         log = (await box.test(chat.ask(log))).log
+
+
+def offered(name):
+    async def tool(path: str, text: str = "", limit: int = 100, globs: list[str] | None = None):
+        pass
+
+    tool.__doc__ = "Some words about it. " * 25
+    return app.tool(name=name)(tool)
+
+
+TWELVE = [offered(f"tool{number}") for number in range(12)]
+SCHEMAS = [tool.schema() for tool in TWELVE]
+
+
+@app.agent
+async def offering(count: int) -> None:
+    chat = model.chat("system")
+    for _ in range(count):
+        await chat.reply(TEXT, tools=TWELVE)
+
+
+@app.agent
+async def dicts(count: int) -> None:
+    chat = model.chat("system")
+    for _ in range(count):
+        await chat.reply(TEXT, tools=SCHEMAS)
 
 
 @app.agent
@@ -124,7 +151,7 @@ def replay_us(agent, count, journal, agents):
 def main():
     gc.disable()
     print(f"{'agent':10} {'steps':>6} {'us a step':>10} {'ms a run':>10}")
-    for agent in ("tools", "guarded", "chatting", "developer", "fan_out", "queued"):
+    for agent in AGENTS:
         for count in (2, 30, 1000, 10_000):
             journal, agents = record(agent, count), max(1, 5000 // count)
             us = statistics.median(replay_us(agent, count, journal, agents) for _ in range(REPEATS))

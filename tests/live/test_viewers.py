@@ -209,3 +209,17 @@ async def test_no_text_follows_the_end_of_a_viewers_token(c, change, name):
         with pytest.raises(stoker.Unauthorized):
             await asyncio.wait_for(poll, 1)
     assert len(pushed) == count > 20
+
+
+@pytest.mark.parametrize("ms", range(0, 24, 2))
+@pytest.mark.parametrize("fault", ["kill", "drain"])
+@simulated(hosts=3)
+async def test_a_reply_that_ends_just_as_its_shard_moves_is_shown_whole(c, fault, ms):
+    """Each member ends with its only reply, and takes its journal with it."""
+    _, viewer = await watched(c, [[20], [21], [22], [40]])
+    await asyncio.sleep(20 * WORD_S + ms / 1000)
+    if fault == "drain":
+        await c.hosts["host-2"].ask(rq.Drain("host-0"))
+    else:
+        c.kill("host-0")
+    await viewer.has_every_word_once()

@@ -255,9 +255,7 @@ class HttpClient:
     ) -> None:
         """A GET, or with a body a POST, with further `lines` of headers. Nothing keeps the body
         once it is written."""
-        if (
-            self._base.scheme == "https"
-        ):  # A handshake for each call would cost more than gulps save.
+        if self._base.scheme == "https":  # A handshake for each call would cost too much.
             exchange.pace = None
         elif exchange.pace:
             lines += b"Connection: close\r\n"

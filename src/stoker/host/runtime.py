@@ -87,7 +87,7 @@ class Runtime:
         self.state.shards[self.private_shard.number] = self.private_shard
         self._core = HostCore(self.state)
         self.live = self._core.live
-        self.text_stirred = asyncio.Event()
+        self.text_stirred, self.text_hurried = asyncio.Event(), asyncio.Event()
         self._committed: list[tuple[ShardState, list[Item], list[int]]] = []
         """The records of a transaction, until `after_commit`."""
         self._flush_due = False
@@ -96,7 +96,7 @@ class Runtime:
         self._performers: dict[type, Callable[[Any], None]] = {
             effects.Notify: lambda effect: self.shards[effect.shard].notify(effect.session),
             effects.Show: _show,
-            effects.TextStirred: lambda _: self.text_stirred.set(),
+            effects.TextStirred: self._stir_text,
             effects.AnswerCaller: lambda effect: effect.caller.on_result(effect.result),
             effects.Defer: self._defer,
             effects.WakeAt: self._wake_at,
@@ -170,6 +170,11 @@ class Runtime:
         session = effect.session
         resume = partial(self.handle, events.ResumeDeferred(session))
         self.executor.defer(session.tenant, session.uid, resume)
+
+    def _stir_text(self, effect: effects.TextStirred) -> None:
+        self.text_stirred.set()
+        if effect.is_urgent:
+            self.text_hurried.set()
 
     def _wake_at(self, effect: effects.WakeAt) -> None:
         self.stop()

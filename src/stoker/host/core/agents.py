@@ -420,6 +420,7 @@ class Agents:
             ended = RunEnded(status, value, ended.next_index)
         tree.ends.pop(agent, None)
         agent.ending = True
+        self._calls.live.on_ending(session)
         restarts = ended.status is OutcomeStatus.RESTARTED
         if ended.status is OK and agent.end_cause is not None:
             agent.cause = agent.end_cause

@@ -82,6 +82,7 @@ class CallHandler:
         self._state = state
         self._proposals = proposals
         self._dispatch = dispatch
+        self.live = dispatch.live
         self._reports = reports
         self._turns = turns
         self._brief_steps = Counter[SessionState]()
@@ -179,7 +180,7 @@ class CallHandler:
         shown = b""
         if future.step is not None:
             move(self._state, future.step, SETTLED)
-            shown = self._dispatch.live.partial_reply(future.step)
+            shown = self.live.partial_reply(future.step)
         elif future.call.kind is CallKind.RECEIVE and future in tree.receivers:
             tree.receivers.remove(future)
         elif future.call.kind is CallKind.QUESTION:  # It must not be shown after its withdrawal.

@@ -62,6 +62,8 @@ class Show(Struct, gc=False):
 class TextStirred(Struct, gc=False):
     """Some viewers have live text to come."""
 
+    is_urgent: bool = False
+
 
 class AnswerCaller(Struct, gc=False):
     caller: DirectCaller

@@ -8,12 +8,14 @@ with `Follow`. See journal/live-text.md.
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import takewhile
 from math import inf
 
 from msgspec import json
 
 from stoker.host.core.effects import Outbox, SendToNode, TextStirred
 from stoker.host.core.state import SENT, HostState, SessionState, ShardState, StepState
+from stoker.host.storage.history import History
 from stoker.limits import SESSION_BYTES_MAX
 from stoker.protocol.deltas import Reasoning, ToolDelta, text_in
 from stoker.protocol.live import START, LiveText
@@ -28,6 +30,8 @@ TENANT_WATCHES_S = 600.0
 had a viewer, all its calls are streamed for this long. A tenant with no viewers pays nothing."""
 ENDED_S = 30.0
 """The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
+UNSENT_S = 1.0
+"""An owner that stops may not have pushed the ends of the replies of its last moments."""
 ASK_AGAIN_S = 0.2
 _STIRRED = TextStirred()
 
@@ -68,6 +72,8 @@ class Audience:
     """For how long each choice holds."""
     calls: dict[str, LiveCall] = field(default_factory=dict)
     ended: deque[LiveCall] = field(default_factory=deque)
+    inherited: dict[str, bytes] = field(default_factory=dict)
+    """The replies that the last owner committed just before it stopped, by future."""
     expires_s: float = 0.0
 
     def wants(self, name: str, now: float) -> bool:
@@ -176,6 +182,24 @@ class LiveTexts:
         audience.ended.append(call)
         self._keep(audience, call)
         self._stir(audience)
+
+    def on_recovered(self, history: History) -> None:
+        """Their agents may end, and so drop their journals, before the viewers are back."""
+        since, replies = history.updated_at - UNSENT_S, {}
+        if since < self._state.wall - ENDED_S:
+            return
+        for path, journal in history.journals.items():
+            for entry in takewhile(lambda entry: entry.at >= since, reversed(journal)):
+                if entry.status is OK and entry.finish_reason:
+                    replies[f"{path}.{entry.index}"] = bytes(entry.value)
+        if replies:
+            self._keep(audience := self._audience(history.opened.uid), None)
+            audience.inherited = replies
+
+    def on_ending(self, session: SessionState) -> None:
+        """An agent's journal is about to go, and with it a later owner's copy of its replies."""
+        if self.audiences.get(session.uid) in self.stirred:
+            self._outbox.append(TextStirred(is_urgent=True))
 
     def partial_reply(self, step: StepState) -> bytes:
         """What viewers have been shown of a model's reply, as a message, if it can be stored."""

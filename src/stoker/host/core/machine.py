@@ -246,6 +246,7 @@ class HostCore:
         shard = event.shard
         try:
             self._sessions.recover(shard, event.id, event.history, event.row, event.tail)
+            self.live.on_recovered(event.history)
         except Exception:
             if event.id in shard.backlog:
                 raise

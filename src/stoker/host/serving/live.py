@@ -8,7 +8,7 @@ so an owner remembers nothing of a viewer between polls. See journal/live-text.m
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import count, islice, takewhile
 
 from msgspec.structs import replace
@@ -62,11 +62,11 @@ class Follower:
             future, offset, digest = place.split(":")
             self.positions[future] = int(offset), int(digest, 16)
 
-    def update(self, recovered: list[LiveCall] | None = None) -> rq.LiveUpdate:
+    def update(self, recovered: list[LiveCall]) -> rq.LiveUpdate:
         """What the viewer lacks. It is taken to have that from now on."""
         audience, pieces, room = self.audience, list[rq.Provisional](), UPDATE_CHARS_MAX
         assert audience is not None
-        for call in recovered or ():
+        for call in recovered:
             room -= self._add(call, pieces)
             self.positions.pop(call.future, None)
         if audience.ended and audience.ended[-1].number > self.since:
@@ -146,7 +146,7 @@ class LivePusher:
             follower.since = self._live.last_number(shard.state)
         if follower.place is not None:
             self._followers.setdefault(audience, {})[follower] = None
-            if audience.calls or audience.ended:
+            if audience.calls or audience.ended or follower.positions:
                 self._live.stirred[audience] = None
                 self._rt.text_stirred.set()
 
@@ -174,19 +174,24 @@ class LivePusher:
         if not (unknown := follower.positions.keys() - audience.calls.keys()):
             return []
         session = shard.sessions.get(follower.id)
-        if session is not None and session.waking:
-            return []
         unknown -= {call.future for call in audience.ended if call.number > follower.since}
         under_way = self._rt.state.steps
         over = [future for future in sorted(unknown) if f"{audience.uid}/{future}" not in under_way]
-        return [_from_journal(session, future) for future in over]
+        calls = [_from_journal(session, future, audience.inherited) for future in over]
+        is_waking = session is not None and session.waking  # Its steps are not all known yet.
+        return [call for call in calls if call.reply or not is_waking]
 
     async def run(self) -> None:
-        stirred = self._rt.text_stirred
+        stirred, hurried = self._rt.text_stirred, self._rt.text_hurried
         while True:
             await stirred.wait()
-            await asyncio.sleep((TICK_S / 2 - self._wall() - _EARLY_S) % TICK_S + _EARLY_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(
+                    (TICK_S / 2 - self._wall() - _EARLY_S) % TICK_S + _EARLY_S
+                ):
+                    await hurried.wait()
             stirred.clear()
+            hurried.clear()
             if updates := self._collect():
                 await self._push(updates)
             if self._owed:
@@ -211,7 +216,7 @@ class LivePusher:
         return updates
 
     def _next_update(self, follower: Follower) -> rq.LiveUpdate | None:
-        update = follower.update()
+        update = follower.update(self._recover(follower))
         if not update.pieces:
             follower.cursor = update.base  # The viewer hears of the new one with its next piece.
             return None
@@ -246,7 +251,9 @@ class LivePusher:
                 self._endpoint.send(address, rq.Pushed(batch))
 
 
-def _from_journal(session: SessionState | None, future: str) -> LiveCall:
+def _from_journal(
+    session: SessionState | None, future: str, inherited: dict[str, bytes]
+) -> LiveCall:
     """The journal has a model's reply for as long as its agent lives."""
     path, _, index = future.rpartition(".")
     call = LiveCall(future, path, "", "")
@@ -254,6 +261,7 @@ def _from_journal(session: SessionState | None, future: str) -> LiveCall:
         return call
     if session.tree and (agent := session.tree.live.get(path)):
         call.label = agent.label
+    call.reply = inherited.get(future, b"")
     for entry in reversed(session.history.journals.get(path, ())):
         if entry.index == int(index):
             if entry.status is OK and entry.finish_reason:
