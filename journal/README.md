@@ -117,6 +117,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [What happens to work under way when a tenant is paused for space](work-in-a-pause.md)
 - [Blobs on the members' own disks](blob-store.md)
 - [A blob server that keeps up, and a member that catches up](blob-groups.md)
+- [Rewriting a session at rest](sessions-at-rest.md)
 - [Sharing a layer's bytes through links](blob-links.md)
 - [History and large values in blobs](history-in-blobs.md)
 - [Thousands of blob reads at once](blob-crowds.md)

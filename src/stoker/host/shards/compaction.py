@@ -486,6 +486,29 @@ class Compactor:
         finally:
             self._blobs.free(blobs)
 
+    async def consolidate(self, id: str, row: Row, history: History, breathe: Breathe) -> bool:
+        """Store a session that is not in memory as one chunk. `history` is what its row adds up to.
+        The session has not changed, so the row keeps its date."""
+        shard, blobs = self._shard, dict[str, bytes]()
+        try:
+            for work, parts in chunks.pack(history):
+                blobs |= {self._blobs.name(history.opened.uid, part): part for part in parts}
+                await breathe(work)
+            await self._blobs.put(blobs)
+            if shard.rows.get(id) is not row or id in shard.unreadable:
+                return False
+            new = replace(
+                row, chunks=(), packed_bytes=0, base=tuple(blobs), tails=(), spilled=(),
+                stored_bytes=history.loaded_size,
+                blob_bytes=size_of([*blobs, *row.segment_blobs()]),
+            )  # fmt: skip
+            self._free(row)
+            self._replace_row(id, row, new, [chunks.chunks_of(shard.number, id)])
+            blobs = {}
+            return True
+        finally:
+            self._blobs.free(blobs)
+
     async def sweep(self, breathe: Breathe) -> int:
         """Free the blobs that nothing names, and return how many. It does nothing while a blob may
         be named by something that is not in memory."""

@@ -24,6 +24,7 @@ from stoker.host.core.events import (
 )
 from stoker.host.core.state import SKEW_S, SessionState
 from stoker.host.runtime import Runtime
+from stoker.host.shards import resting
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import due_s, is_idle
@@ -110,6 +111,8 @@ class ShardManager:
         self._bill_s: float | None = None
         self._expires_s = -inf
         """The uptime before which no row is due to be closed or deleted."""
+        self._rewrites_s = -inf
+        """The same for a rewrite at rest."""
         self._moved = False
         """No row is left whose chunks belong in blobs."""
         shard.log.on_large = self._spill
@@ -288,7 +291,7 @@ class ShardManager:
             return True
         if self.shard.tombstones.is_untidy(self._rt.now()):
             return True
-        rows_due = not self._moved or self._uptime_s() > self._expires_s
+        rows_due = not self._moved or self._uptime_s() > min(self._expires_s, self._rewrites_s)
         return (rows_due and bool(self.shard.rows)) or self._rt.now() >= self._sweep_s
 
     def _is_due(self) -> bool:
@@ -335,6 +338,7 @@ class ShardManager:
                 self._rt.counters["blobs_swept"] += swept
                 self._sweeps_to_skip = QUIET_SWEEPS_SKIPPED * (quiet and not swept)
             self._moved = self._moved or await self._move_chunks()
+            await self._rewrite_resting()
             await self._compactor.collect()
         self._tended_s = self._rt.now()
 
@@ -367,6 +371,33 @@ class ShardManager:
                     await asyncio.sleep(min(packed_bytes(row) / MOVE_BYTES_PER_S, 0.1))
         rows = (session.row for session in shard.sessions.values())
         return not any(map(chunks.belongs_in_blobs, filter(None, rows)))
+
+    async def _rewrite_resting(self) -> None:
+        """It gives way to the shard's other work, and goes on in the next pass."""
+        shard, compactor, uptime_s, next_s = self.shard, self._compactor, self._uptime_s(), inf
+        if uptime_s <= self._rewrites_s:
+            return
+
+        def is_due(row: Row) -> bool:
+            nonlocal next_s
+            if (at_s := resting.rewrite_due_s(row)) > uptime_s:
+                next_s = min(next_s, at_s)
+            return at_s <= uptime_s
+
+        turn = self._maintenance.moving
+        async for id, row in self._rows(shard.rows, is_due):
+            if turn.locked() or self._doomed or self._barred or self._is_due():
+                return
+            async with turn:
+                is_pressed = row.tenant in self._space.quotas.refused
+                if is_pressed or not await resting.rewrite(
+                    shard, compactor, id, row, self._breathe
+                ):
+                    next_s = min(next_s, uptime_s + resting.RETRY_S)
+                    continue
+                self._rt.counters["sessions_rewritten_at_rest"] += 1
+                await asyncio.sleep(min(row.blob_bytes / MOVE_BYTES_PER_S, 1.0))
+        self._rewrites_s = next_s
 
     async def _breathe(self, size: int, gap_s: float = SLICE_GAP_S) -> None:
         self._sliced_bytes += size
@@ -404,6 +435,7 @@ class ShardManager:
                 self._rt.handle(EvictRequested(session))
                 self._set_alarm(session.id, row := shard.rows[session.id])
                 self._expires_s = min(self._expires_s, due_s(row, self._rt.config))
+                self._rewrites_s = min(self._rewrites_s, resting.rewrite_due_s(row))
                 await self._breathe(EVICTION_BYTES)
 
     def review_warm_soon(self) -> None:
