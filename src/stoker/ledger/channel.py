@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import cached_property, partial
 from typing import TypeVar, cast
 from urllib.parse import unquote
 
@@ -136,7 +136,6 @@ class Channel:
         self._vetting = vetting
         self._context = member_context(tls, "h2") if tls else None
         self._connection: _GrpcConnection | None = None
-        self._host = HostName(split_address(address)[0])
         self._connecting = asyncio.Lock()
         self._headers: dict[str, bytes] = {}
 
@@ -235,6 +234,10 @@ class Channel:
                 return self._connection
         except OSError as error:
             raise self._failure(error, timeout_s) from None
+
+    @cached_property
+    def _host(self) -> HostName:
+        return HostName(split_address(self.address)[0])
 
     async def _open(self, address: str) -> tuple[asyncio.Transport, _GrpcConnection]:
         name, port = split_address(self.address)
