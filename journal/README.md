@@ -12,6 +12,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [The benchmark: figures that cannot flatter the runtime](benchmark.md)
 - [The roofline of each scenario](roofline.md)
 - [Giving the peers their best](peers.md)
+- [A peer of Dynamo's form](kv-router.md)
 - [Scenarios that nobody tuned to](draws.md)
 - [The stand-in model server](stand-ins.md)
 - [The batched stand-in](batched-stand-in.md)
@@ -27,6 +28,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 ## The scheduling policy
 
 - [What the policy achieves, and what each mechanism is worth](policy-results.md)
+- [One price for each step](prices.md)
+- [Pausing agents after long calls](pauses.md)
 - [Rebuilding the policy: hosts and the global controller](policy-two-levels.md)
 - [One line for the door and the gate, and a budget of late steps](policy-one-line.md)
 - [Two levels of control, and where a central scheduler really fails](two-levels.md)

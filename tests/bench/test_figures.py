@@ -34,6 +34,20 @@ def test_a_turn_with_no_waiting_is_at_its_floor(tmp_path):
     assert report["pending_futures"] == 4
 
 
+def test_a_pause_after_a_long_step_is_also_shown_charged_to_the_next_step(tmp_path):
+    story = Story(tmp_path, "kinds.0.agents=1", "kinds.0.steps=3")
+    opening = step_id(0, 0)
+    story.see(Seen.ASKED, opening, 0)
+    story.deliver(opening | WHOLE, 0)
+    steps = [opening, *(step_id(0, 0, 1, position) for position in range(3))]
+    times = [(0, 1.5, 1.5), (1.5, 1, 2.5), (2.5, 3, 25.5), (25.5, 1, 26.5)]
+    for step, (began_s, for_s, delivered_s) in zip(steps, times, strict=True):
+        story.run(step, began_s, for_s)
+        story.deliver(step, delivered_s)
+    short = story.report()["short_steps"]
+    assert (short["p99"], short["p99_with_pauses"]) == (approx(1), approx(21, rel=0.05))
+
+
 @pytest.mark.parametrize("speed", [1, 10])
 def test_figures_are_scenario_seconds_but_for_milliseconds(tmp_path, speed):
     story = Story(tmp_path, speed=speed)

@@ -160,9 +160,12 @@ def _slowdown(turns: Array) -> Figures:
 
 def _short(steps: Array) -> Figures:
     short = steps[(steps["warm_s"] > 0) & (steps["warm_s"] <= SHORT_S)]
+    service_s = np.maximum(short["service_s"], _TINY_S)
+    with_pauses = (short["time_s"] + short["carried_s"]) / service_s
     return {
         "count": len(short),
-        **spread(short["time_s"] / np.maximum(short["service_s"], _TINY_S), "p50", "p99"),
+        **spread(short["time_s"] / service_s, "p50", "p99"),
+        "p99_with_pauses": spread(with_pauses, "p99")["p99"],
         "p99_warm": spread(short["time_s"] / short["warm_s"], "p99")["p99"],
     }
 

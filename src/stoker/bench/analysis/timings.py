@@ -38,12 +38,14 @@ STEP_TIMES = np.dtype(
         *((name, "f4") for name in ("issued_s", "resolved_s", "time_s", "service_s", "warm_s")),
         *((name, "f4") for name in ("overhead_s", "known_tokens", "cached_tokens")),
         *((name, "f4") for name in ("queued_s", "engine_s", "commit_s", "watched_tokens")),
+        ("carried_s", "f4"),
         ("shown_live", "?"),
     ]
 )
 """An unfinished step has an infinite `resolved_s`, its warm time for service, and no overhead.
 `queued_s` is its wait in the runtime's queues, and `engine_s` at its model server. `commit_s` is
-the part of its overhead that came after its service."""
+the part of its overhead that came after its service. `carried_s` is how long the result of its
+agent's step before it took to arrive, which includes any pause."""
 
 
 class Clock:
@@ -121,6 +123,9 @@ def step_times(
     rows["overhead_s"] = np.where(served, np.maximum(0, overhead_s), np.nan)
     rows["queued_s"], rows["engine_s"] = queued_s, engine_s
     rows["commit_s"] = np.minimum(np.maximum(0, commit_s), rows["overhead_s"])
+    follows = (np.diff(steps) == 1) & served[:-1]
+    rows["carried_s"] = 0
+    rows["carried_s"][1:][follows] = np.maximum(0, commit_s[:-1][follows])
     rows["watched_tokens"] = 0 if clock.course.job.has_no_viewers else expected.watched_tokens
     values = first_of(evidence.deliveries, "value", steps, -1)
     rows["shown_live"] = np.isin(steps, evidence.made["step"]) & np.isin(

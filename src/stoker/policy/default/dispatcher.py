@@ -33,7 +33,17 @@ from stoker.policy.fleet import Member
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.histogram import Histogram
 from stoker.protocol.outcomes import OK, Result, Timing
-from stoker.protocol.signals import Advice, Directive, Hint, Load, PoolPlan, Summary, Table, Wait
+from stoker.protocol.signals import (
+    UNLIMITED,
+    Advice,
+    Directive,
+    Hint,
+    Load,
+    PoolPlan,
+    Summary,
+    Table,
+    Wait,
+)
 from stoker.protocol.transcript import Transcript
 
 DIRECTIVE_LIFE_S = 3.0
@@ -218,6 +228,10 @@ class HostDispatcher(StickyDispatcher):
         outlook.weight = self.setting.weights.get(turn.tenant, 1.0)
         if turn.tenant in plan.floods:  # Or its backlog would buy it the lightly loaded servers.
             outlook.weight /= plan.shares[turn.tenant]
+        if not self._options.dependencies:
+            hint.width, outlook.floor_s = 1, hint.path_s
+        if not self._options.priority:  # With endless slack, all steps have the same price.
+            hint.width, outlook.floor_s = 1, UNLIMITED
         return self._placement.by_price(step, hint, plan, now)
 
     def hint(self, step: StepInfo, now: float) -> Hint:

@@ -25,10 +25,13 @@ class Options:
     yielding: float = 1
     refreshing: float = 1
 
-    prices: float = 0
-    """Lowers p99 slowdown by a third where servers share a store. It is off until it has been
-    measured on the drawn scenarios; turn it on for a pool with a store. See journal/prices.md."""
+    prices: float = 1
     pausing: float = 1
+
+    prices_without_store: float = 0
+    """Lowers p99 slowdown by 5 to 10% on fan-outs, and ends their long holds. It is off because
+    short steps were later on some drawn scenarios. Turn it on for a pool with a host tier whose
+    turns fan out and take minutes. See journal/prices.md."""
 
     @classmethod
     def read(cls, options: Mapping[str, float]) -> "Options":

@@ -117,6 +117,8 @@ class Placement:
             options = dict.fromkeys(self._fleet.sample(step.pool, step.instance, SAMPLE), anywhere)
             if home and step.notes.idle_s < FRESH_S:
                 options[home] = 0.0, 0.0
+            if home and not self._options.migration:
+                options = {home: options.get(home, anywhere)}
             outlook.stored_k = known_k * (lost * whole_s < DOUBT_S)
         else:
             home = home if step.home_count else None

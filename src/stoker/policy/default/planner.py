@@ -151,7 +151,8 @@ class GlobalPlanner:
     ) -> None:
         """With no store, brief turns gain more by pacing and by the caches that pauses take."""
         plan.probed, plan.shared = True, is_shared(demands)
-        plan.priced = plan.shared or not (plan.paced or self._turns[name] < TURNS_MIN)
+        unhurried = not plan.paced and self._turns[name] >= TURNS_MIN
+        plan.priced = plan.shared or (unhurried and bool(self._options.prices_without_store))
         plan.price = self._prices[name].update(fmean([load.price for load in loads]), now)
         plan.goal = fmean([each.goal for each in demands if each.goal] or [plan.goal])
         paused = sum(each.paused_k for each in demands) / (
