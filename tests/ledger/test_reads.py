@@ -40,7 +40,9 @@ class Member:
 
 
 def ledger_on(*applied):
-    member = LedgerMember(name="", client="", peer="", supervisor="")
+    member = LedgerMember(
+        name="", client="127.0.0.1:1", peer="127.0.0.1:1", supervisor="127.0.0.1:1"
+    )
     ledger = EtcdLedger(LedgerConfig(members=[member] * len(applied)))
     ledger.channels = [*map(Member, applied)]
     return ledger

@@ -206,7 +206,7 @@ async def _write(
 ) -> None:
     guards = [Guard(head_key(shard), value) for shard, value in found.items()]
     puts = [Put(head_key(shard), stored.encode(head)) for shard, head in heads.items()]
-    closed = closings(decode_head(found[shard]).owner for shard in heads)
+    closed = closings(decode_head(found.get(shard)).owner for shard in heads)
     writes = [*more, *puts, *closed, *new_versions(heads.items())]
     if writes and not (await ledger.txn(guards, writes)).ok:
         raise Overtaken("another host is moving the same shards")
