@@ -5,6 +5,8 @@ python benchmarks/conversations/months.py [--turns 2000] [--deploys 20] [--seed 
 Each version changes what a turn calls, and keeps only the version before it. Every reply is a
 checksum of the whole prompt, and every turn reports a checksum of the workspace's file. Both are
 checked, and so is every event when it is read again at the end. It needs bubblewrap.
+
+Blobs pile up while it runs, since hosts are replaced more often than they sweep.
 """
 
 import argparse
@@ -22,6 +24,7 @@ import stoker
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
+from stoker.host.shards.manager import COMPACT_EVERY_S
 
 CHAT_MESSAGES_MAX = 400
 SOURCE = """
@@ -135,7 +138,9 @@ async def converse(
             )
     session.cursor = 0
     assert [(await session.next_event()).value for _ in events] == events
-    print("Every reply, file and event was right.")
+    print("Every reply, file and event was right.", flush=True)
+    await asyncio.sleep(3 * COMPACT_EVERY_S)
+    print(f"At rest it has {stored_bytes(data) / 1e6:.1f} MB of blobs.")
 
 
 async def main(given: argparse.Namespace) -> None:
