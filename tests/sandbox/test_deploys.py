@@ -404,7 +404,7 @@ async def test_a_node_whose_environment_is_gone_survives_the_loss_of(lost, tmp_p
         await rig.call("Counter.add", target=on(1))
         link.unlink()
         package.unlink()
-        (burning,) = (p for p in psutil.Process().children() if "watchdog_main" in str(p.cmdline()))
+        burning = psutil.Process(rig.boxes._runner._spawner._watchdog._process.pid)
         victim = {
             "the forker": forker,
             "its standby": forker.parent(),
