@@ -8,17 +8,31 @@ The figures are from `benchmarks/conversations/waking.py`: real processes on thr
 
 | 2 MB, a turn that adds 4 KB | Waking, s: before | after | Blobs a turn, KB: before | after | To its controller, KB: before | after |
 |---|---|---|---|---|---|---|
-| Copies, no restart | 0.60 | 0.15 | | | 2,110 | 2,110 |
-| Children, no restart | 7.7 | 0.17 | 2.5 | 2.2 | 2,105 | 2,105 |
-| Plain, restarting | 0.071 | 0.037 | 879 | 2.4 | 2,105 | 4.3 |
-| Children, restarting | 0.139 | 0.079 | 1,016 | 2.6 | 4,207 | 2,105 |
-| The Agents SDK | 0.093 | 0.095 | 992 | 3.1 | 2,105 | 4.2 |
-| LangGraph | 0.087 | 0.102 | 865 | 3.0 | 2,105 | 4.2 |
-| Pydantic AI | 0.149 | 0.138 | 1,008 | 4.1 | 2,105 | 4.2 |
+| Copies, no restart | 0.60 | 0.15 | | | 2,110 | 8.4 |
+| Children, no restart | 7.7 | 0.17 | 2.5 | 2.2 | 2,105 | 4.3 |
+| Plain, restarting | 0.071 | 0.039 | 879 | 2.4 | 2,105 | 4.3 |
+| Children, restarting | 0.139 | 0.072 | 1,016 | 2.6 | 4,207 | 4.3 |
+| The Agents SDK | 0.093 | 0.101 | 992 | 3.1 | 2,105 | 4.2 |
+| LangGraph | 0.087 | 0.096 | 865 | 3.0 | 2,105 | 4.2 |
+| Pydantic AI | 0.149 | 0.141 | 1,008 | 4.1 | 2,105 | 4.2 |
+
+So a restart was never slow. What it gained is its bytes, its cache and its objects. The frameworks wake no faster than before, because their history is still an argument that they decode and encode whole.
+
+| Target | Seen |
+|---|---|
+| 2 MB with no restart: 0.25 s | 0.089 to 0.167 s. **0.257 s** if each child returns the chat |
+| The same at 20 MB: 1.5 s | Plain 0.52 s, children 1.27 s. Copies were not run, since 5,000 model calls of up to 20 MB take too long to build |
+| 2 MB with restarts: 0.15 s | 0.039 to 0.072 s, and 0.096 to 0.141 s in the frameworks |
+| The same at 20 MB: 0.3 s | Plain 0.22 s. **Children 0.40 s**, with two model calls. **The frameworks 0.57 to 0.93 s** |
+| 15 KB stored for a turn that adds 4 KB | 10.9 KB, as the mean of 200 turns with an eviction after each. That counts the log and blobs, and not the session's row |
 
 ## What was built
 
 **A chat among an agent's arguments is a reference.** The JSON holds a key, and the text travels beside it as a `PassedChat`. A worker tells its host "this chat begins with the first N messages of that one" (`Fork`), and the host makes it from its own replica. Copies use the same fork, so they gain in sessions of every rule. References need rules 6, since a child's fingerprint covers its arguments. Nothing is shared between sessions.
+
+**A child that returns its chat sends only what it added.** The result names the chat that it was given and a count. The caller keeps that chat as it was passed, since it may change its own before the child returns. A result that goes straight on to another agent is made whole first.
+
+**A copy's first call names another chat as its source** (`homes.source_at`). Chats by reference had left this as the last place that handled the text: the controller had nearly all of it under the original's name, and was sent 2 MB again. It checks the digest, and asks for the whole chat if that differs. The choice of server is unchanged.
 
 **The key does not depend on a prompt's words.** A fingerprint covers *marks*, a hash chain with each named prompt's name in place of its words, and that chain cannot be made again without the text. A chat that was given by reference therefore takes its marks from its key. They only have to tell one chat from another. The prompts' names and values ride in `Transcript.prompts`, and not in the arguments: an app that formats a prompt for each message would otherwise have had its square law back. A run needs the text only if a prompt was reworded, if the app uses `was=`, or if the agent reads it.
 
@@ -32,7 +46,19 @@ The figures are from `benchmarks/conversations/waking.py`: real processes on thr
 
 **New code is offered at a run's start**, and no longer judged at the last run's end. So one mechanism serves a restart and a wake. The run reads its arguments under both versions, runs none of the agent's code, and ends in an `Upgraded` record. The offer has the carried snapshots, so a class that cannot load one declines. If the old version is gone, the new one must take the arguments as it would a client's, which refuses dropped fields and changed values. The host then gives up the sandbox, which saves what background jobs wrote. A host may be lost before that, so the sandbox also restores any object that is called under another version.
 
+The first version took the offer and ended the rest in one record. So new code that returned at once ended a waiting session, which the same deploy under the old version's name would have parked. `History.moved_at_rest` now holds such a run to the same trial.
+
+## Months in twenty minutes
+
+`benchmarks/conversations/months.py` ran one conversation with a workspace for 2,000 turns on two hosts, through 20 deploys that changed its calls, a bad deploy with its rollback, and 25 kills. Every reply, file and event was right. Its blobs reached 308 MB, though: each turn rewrites a file of up to 2 MB, and the run replaces its hosts before their first sweep.
+
 ## Options that lost
 
 - **zstd with the last arguments as its dictionary.** It is one library call and made smaller records (1.1 KB). But it took 10 ms at 2 MB on the host's loop, and loading a session applies every patch since its last rewrite, each of which copies the whole value. Lists of pieces apply without touching the text.
 - **A lazy reference that copies no list.** A fork slices two arrays and a list, about 6 ns a message, so a square term remains. It was not worth a second mechanism.
+
+## What is left
+
+- A framework's history of 20 MB takes two to three times its target.
+- A reworded prompt, `was=` and a framework each make the worker fetch a chat's text.
+- A change of version ends a workspace's shell and background jobs, since the object is restored under its new class.
