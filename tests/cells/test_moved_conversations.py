@@ -18,7 +18,8 @@ from tests.host.test_segments import eager  # noqa: F401
 TURNS = 24
 
 
-def declare(c):
+def declare(c, folder):
+    c.config.directories = str(folder)
     model = c.app.model("model")
 
     @c.app.stateful(directory=True)
@@ -47,7 +48,6 @@ def row_in(c):
 
 
 async def converse(c):
-    declare(c)
     session = await c.user.open("keeper")
     for n in range(1, TURNS):
         assert await turn(session, event(n)[0]) == event(n)
@@ -70,6 +70,7 @@ async def check(c, id):
 def test_it_goes_on(how, tmp_path, monkeypatch):
     async def main():
         async with first_cell(shards=3, cells=1 + (how == "moved")) as c:
+            declare(c, tmp_path / "first")
             id = await converse(c)
             if how == "moved":
                 await add(c, 1)
@@ -82,7 +83,7 @@ def test_it_goes_on(how, tmp_path, monkeypatch):
                 await asyncio.sleep(10)  # Its new owner sweeps.
                 return await check(c, id)
             await backup.back_up(c.stores, 3, tmp_path / "backup")
-        declare(c := cluster(shards=48, cells=1))
+        declare(c := cluster(shards=48, cells=1), tmp_path / "second")
         await backup.restore(c.stores, c.config, tmp_path / "backup")
         async with c, asyncio.timeout(600):
             await check(c, id)
