@@ -11,6 +11,8 @@
 | Keep the places in a bash array | A command that unsets every variable would send everyone to the top folder in silence |
 | Read `/proc/PID/cwd` | It resolves links, and has neither `cd -` nor `popd` |
 
+At first an agent whose place was the shell's own was not moved. If the other had removed that folder and made it again, its commands ran in the deleted one. It now enters its folder again after any other agent's command, unless it has never left the top.
+
 A shell counts as changed while any agent is away from the top folder, so its loss still holds that agent back.
 
 **Tests.** `tests/workspace/test_sharing_a_shell.py`.

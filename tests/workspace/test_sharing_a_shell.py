@@ -72,3 +72,17 @@ async def test_a_lost_shell_counts_as_changed_though_its_last_user_was_at_the_to
     await shell("0.2", "true")
     await shell("0.2", "exit")
     assert (await shell("0.1", "true")).exit_code == 125
+
+
+@pytest.mark.parametrize(("then", "expected"), [("mkdir $PWD; touch $PWD/new", 0), ("true", 125)])
+async def test_a_folder_that_both_are_in_is_removed_by_one(shell, then, expected):
+    await shell("0.1", "mkdir a; cd a")
+    await shell("0.2", "cd a")
+    await shell("0.2", f"rmdir ../a; {then}")
+    assert (await shell("0.1", "ls new")).exit_code == expected
+
+
+async def test_a_variable_that_cd_cannot_set_does_not_make_a_folder_seem_gone(shell):
+    await shell("0.1", "cd /usr")
+    await shell("0.2", "cd /tmp; readonly OLDPWD")
+    assert [(await shell(it, "pwd")).text for it in ("0.1", "0.2")] == ["/usr\n", "/tmp\n"]

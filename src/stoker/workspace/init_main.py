@@ -74,7 +74,9 @@ _SET_UP = _TRAP + (
     '"${DIRSTACK[@]:1}"; builtin echo; '
     'builtin echo "$_code"; }; '
     # These two take a place as `_ended` reports it: the folder, the one before, and the stack.
-    '_move_to() { builtin cd -- "$1" || builtin return; builtin dirs -c; builtin unset OLDPWD; '
+    # A `cd` that cannot set its variables fails, but has arrived.
+    '_move_to() { builtin cd -- "$1" || builtin test . -ef "$1" || builtin return; '
+    "builtin dirs -c; builtin unset OLDPWD; "
     'builtin test -z "$2" || builtin export OLDPWD="$2"; builtin shift 2; '
     'while (($#)); do builtin pushd -n -- "${!#}"; builtin set -- "${@:1:$#-1}"; done; } >&2; '
     f'_refuse() {{ builtin echo "{_FOLDER_GONE}"; builtin return {NOT_RUN_CODE}; }}; '
@@ -319,7 +321,7 @@ class _Places:
     """Where each agent has left the shell. A place is the shell's own words for its folders."""
 
     def __init__(self) -> None:
-        self._top = self._current = ""
+        self._top = self._current = self._last_agent = ""
         self._of_agents: dict[str, str] = {}
 
     def report(self, place: str, agent: str | None) -> None:
@@ -333,10 +335,13 @@ class _Places:
         return any(place != self._top for place in self._of_agents.values())
 
     def line_for(self, agent: str, line: str) -> str:
-        """An agent's first command starts where its nearest ancestor to have used the shell is."""
+        """An agent's first command starts where its nearest ancestor to have used the shell is.
+        After another's command it enters its folder again, since that may have been replaced."""
+        is_same_agent, self._last_agent = agent == self._last_agent, agent
         while agent and agent not in self._of_agents:
             agent = agent.rpartition(".")[0]
-        if (place := self._of_agents.get(agent, self._top)) == self._current:
+        place = self._of_agents.get(agent, self._top)
+        if place == self._current and (is_same_agent or place == self._top):
             return line
         return _ELSEWHERE.format(place=place, line=line, top=self._top)
 
