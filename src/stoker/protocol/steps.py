@@ -321,8 +321,6 @@ class Report(Wire):
     warnings: list[str] = []
     runs_tools: bool = False
     """Its sandboxes run stateless calls, even if they are left out for lack of a lease."""
-    has_files: bool = False
-    """Its sandboxes have directories, or saves of them that have yet to commit."""
 
 
 class Summarise(Wire):
