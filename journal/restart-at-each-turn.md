@@ -42,7 +42,7 @@ So a restart was never slow. What it gained is its bytes, its cache and its obje
 
 **A home is carried by content** (`core/homes.py`). The coding example asks a copy and carries the original, so the chat that was cached is not the one that is carried. The next run's first chat that shares most of the cached text takes over its name.
 
-**A framework's conversation is carried as a chat** beside its own history (`integrations/carrying.py`). That one mechanism keeps its home, and the reasoning and signatures that the framework dropped. It stores the text twice, which compression hides in the record and not in memory. Carrying only the chats that a run had used lost the signatures of an agent that skipped a turn, and carrying all never freed a compacted history. So a chat is carried while the arguments hold one of its replies.
+**A framework's conversation is carried as a chat** beside its own history (`integrations/carrying.py`). That one mechanism keeps its home, and the reasoning and signatures that the framework dropped. It stores the text twice, which compression hides in the record and not in memory. Carrying only the chats that a run had used lost the signatures of an agent that skipped a turn, and carrying all never freed a compacted history. So a chat is carried while the arguments hold one of its replies. Its prompts are named afresh by their words. At first they kept their stored names, as in any other chat, and a version that renamed one parked a session for a chat that its author had never seen.
 
 **New code is offered at a run's start**, and no longer judged at the last run's end. So one mechanism serves a restart and a wake. The run reads its arguments under both versions, runs none of the agent's code, and ends in an `Upgraded` record. The offer has the carried snapshots, so a class that cannot load one declines. If the old version is gone, the new one must take the arguments as it would a client's, which refuses dropped fields and changed values. The host then gives up the sandbox, which saves what background jobs wrote. A host may be lost before that, so the sandbox also restores any object that is called under another version.
 

@@ -247,6 +247,31 @@ def test_a_host_knows_to_keep_it_apart_from_plain_agents(kind):
     assert [app.is_heavy(name) for name in (kind.__name__, "relay", "gone")] == [True, False, False]
 
 
+@pytest.mark.parametrize("name", ["system", "renamed"])
+def test_a_restart_does_not_tie_an_app_to_its_prompts_names(rehearse, kind, name):
+    own, words = stoker.App("one"), "Help more."
+    own.prompt("system", "Help.")
+
+    async def main(history: Any = None):
+        text = await stoker.receive(str)
+        agent = kind(kind.model, instructions=next(iter(own.prompts.values())))
+        agent.history = kind.load(history) if history else []
+        stoker.emit(await agent.ask(text))
+        stoker.restart(kind.dump(agent.history))
+
+    def model(request):
+        return {"role": "assistant", "content": request.messages[0]["content"], "signature": "s"}
+
+    session = rehearse(own, own.agent(kind.integration.durable(main)), models={"coder": model})
+    session.send("one")
+    own.prompts.clear()
+    own.prompt(name, words)
+    session.send("two")
+    session.send("three")
+    assert session.events == ["Help.", words, words]
+    assert [each.get("signature") for each in session.requests[-1].messages[2::2]] == ["s", "s"]
+
+
 def test_instructions_that_are_a_named_prompt_may_be_reworded(rehearse, kind):
     own = stoker.App("one")
     own.prompt("system", "Help.")

@@ -22,6 +22,7 @@ from stoker.workflow.chat_log import ChatLog
 from stoker.workflow.handles import Limits
 from stoker.workflow.prompts import NamedMessage, Prompt, renamed
 from stoker.workflow.replay.run import WorkflowRun
+from stoker.workflow.rewording import named_by_words
 from stoker.workflow.rules import EXACT_RULES
 
 
@@ -122,7 +123,12 @@ def _follow(log: ChatLog, run: WorkflowRun, reference: Reference) -> None:
     if place is None:
         raise ValueError("it names a chat that this agent was not given")
     stored, prompts = given[place].transcript(), run.app.prompts
-    named = {at: _named(run, msgspec.json.decode(packed)) for at, packed in stored.each_prompt()}
+    if log.is_a_frameworks:
+        if given[place].messages is None:
+            run.abandon_step(MessagesDropped())
+        named = named_by_words(stored.messages, prompts.values())
+    else:
+        named = {at: _named(run, msgspec.json.decode(it)) for at, it in stored.each_prompt()}
     if run.is_on_approval:  # Nothing but its prompts will be looked at.
         log.named = named
         return

@@ -28,6 +28,19 @@ def prompt_of(message: Mapping[str, Any], prompts: Collection[Prompt]) -> Prompt
     return next(iter(same), None)
 
 
+def named_by_words(
+    messages: Sequence[bytes], prompts: Collection[Prompt]
+) -> dict[int, NamedMessage]:
+    """By position. What they were named when they were stored does not count, since the app never
+    stored those names, and is free to drop them."""
+    named = {}
+    for at, message in enumerate(messages if prompts else ()):
+        fields = msgspec.json.decode(message)
+        if (prompt := prompt_of(fields, prompts)) is not None:
+            named[at] = NamedMessage.of(fields | {"content": prompt})
+    return named
+
+
 def readings(messages: Sequence[bytes], prompts: Collection[Prompt]) -> Iterator[Sequence[bytes]]:
     """Each list of marks that a fingerprint may have covered in place of these messages. There can
     be too many to try, so those that differ least from today's reading come first."""
