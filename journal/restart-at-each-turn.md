@@ -59,6 +59,6 @@ The first version took the offer and ended the rest in one record. So new code t
 
 ## What is left
 
-- A framework's history of 20 MB takes two to three times its target.
+- A framework's history of 20 MB takes two to three times its target. A profile of the Agents SDK at 8 MB showed no one cause: the text is joined, piped, scanned, decoded and encoded in a dozen places, none over about a sixteenth of the host's time.
 - A reworded prompt, `was=` and a framework each make the worker fetch a chat's text.
 - A change of version ends a workspace's shell and background jobs, since the object is restored under its new class.
