@@ -61,12 +61,12 @@ class ShardMaintenance:
     async def _tick(self, managers: list[Tended], serial: int) -> float:
         """Returns how long it has rested."""
         now, busy, rested_s, trouble = asyncio.get_running_loop().time, 0, 0.0, ""
-        period = 1 + len(managers) // QUIET_SHARDS_A_TICK
+        period, pressed = 1 + len(managers) // QUIET_SHARDS_A_TICK, self.space.quotas.pressed
         for turn, manager in enumerate(managers, serial):
             if (turn % period and not manager.shard.sessions) or not manager.shard.owned:
                 continue
             try:
-                manager.tick(now(), self.space.quotas.pressed)
+                manager.tick(now(), pressed)
             except Exception:
                 manager.shard.log.fail(self._errors)
             trouble = manager.blobs.trouble or trouble
