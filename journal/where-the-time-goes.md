@@ -1,10 +1,107 @@
 # Where the time goes on the production path
 
+**The released runtime holds a tenth of `production` on 32 cores, and takes 6.8 times the cores of `peak` for it.** Live text is the limit. At the whole size, text is over 250 ms late within 20 s, and words are lost within two minutes. No answer was wrong in any run.
+
+The baseline is commit **`7be8e360`**, which is the released `51adda3d` with only the benchmark added. [The benchmark's entry](production-benchmark.md) says how it works.
+
 ## The questions
 
-They need 32 cores that nothing else is using, so one such VM is borrowed for them.
+They need 32 cores that nothing else is using, so one such VM was borrowed for them.
 
 1. What is the largest `production` that the released runtime holds with its text on time, and where does the time go there?
 2. What happens at the whole size of 40,000 sessions?
 3. How many times the cores of `peak` does it take, at the same size?
 4. The same for `production-mixed`.
+
+## The baseline
+
+One VM ran everything, the stand-ins and viewers too. It had 32 AMD EPYC cores of family 25, 64 GiB, Python 3.11 and etcd 3.5.16. Other tenants took 1 to 9% of its cores. **Each figure is from one run.** So the machines of this table are processes, and its network is loopback.
+
+```sh
+stoker bench production --scale 0.1 --seed 4402 --set run.warmup_s=270 --set run.measure_s=60 --set run.drain_s=0 --set 'load.bursts=[]' \
+    --set cluster.hosts=10 --set cluster.model_nodes=8 --set cluster.standins=4 --set cluster.generators=6
+```
+
+| | `peak`, 0.1 | `production`, 0.1 | 0.12 | 1 | `production-mixed`, 0.05 |
+|---|---|---|---|---|---|
+| Sessions | 4,000 | 4,000 | 4,800 | 40,000 | 2,000 |
+| Hosts, and model nodes | 2, 1 | 10, 8 | 10, 10 | 11, 8 | 8, 6 |
+| Window, s | 270 to 330 | the same | the same | 0 to 120 | 270 to 330 |
+| Valid | yes | yes | **no** | **no** | yes |
+| Steps a second | 587 | 579 | 712 | 1,409 | 210 |
+| Watched tokens a second | 0 | 82,800 | 101,800 | 187,000 | 29,000 |
+| Token lag, p50 and p99, ms | | 74, 220 | 91, **319** | 827, **5,253** | 21, 73 |
+| First token, p50 and p99, s | | 0.73, 2.6 | 0.80, 2.5 | 2.1, 13.9 | 8.3, 57 |
+| A step's overhead, p50 and p99, ms | 16, 46 | 48, 228 | 53, 325 | 388, 8,156 | 24, 157 |
+| Short steps, p99 | 1.73 | 2.71 | **3.13** | **20.8** | **9.2** |
+| Replies with wrong text | | 0 | 0 | **381** | 0 |
+| Cores of Stoker and its ledger | 2.63 | **18.0** | 18.7 | 21.2 | 14.4 |
+| Cores of the stand-ins and viewers | 0.25 | 5.5 | 5.9 | 6.4 | 3.3 |
+| Memory, GB | 3.3 | 12.9 | 11.7 | 19.8 | **39** |
+
+`peak` ran while `production-mixed` was building its histories on about seven other cores. `production-mixed` was tried at one size only. Its text had room to spare, but twice its memory would not have fitted.
+
+### How long it took, beside the limit
+
+This is `production` at 0.1. The runs are too short for the longest turns, so the turns here are the 40 that ended in the window.
+
+| Phase | The limit, and how it is counted | Half | 90% | The last | Long tail | Why the last were last |
+|---|---|---|---|---|---|---|
+| Opening 4,000 sessions | 0.6 s, at the 7,000 keys a second that a ledger took on other machines | 2.0 s | 3.8 s | 4.4 s | 0.6 s | Waiting for others. Each opening makes a TLS connection. `peak` took 3.0 s |
+| Giving them histories | 35 s: 28 million tokens over 40 prefill lanes | 33 s | 61 s | 69 s | 8 s | Waiting for others, since the harness plays four for each server at once |
+| A turn: its planner wakes | 12 ms, for one commit in `peak` | 0.23 s | 0.35 s | 0.52 s | 0.17 s | Not traced. `peak` takes 0.024 s at the median, with no history, tools or TLS |
+| Its first token is shown | 0.07 s: the brief's prefill and a token, if the chat were cached. About 0.5 s, cold | 1.1 s | 1.7 s | 8.5 s | 6.8 s | Waiting for others. The last had its request in 0.5 s, and its call started after 8.2 s |
+| Its answer, over its floor | 1, which is 249 s at the median | 1.025 | 1.035 | 1.09 | | Not traced for single turns. `peak` has 1.008, 1.013 and 1.015 |
+
+The first token here is that of turns asked in the window, when the load was highest. The first table counts every turn that overlaps it.
+
+| Single requests | The limit | Typical | Slowest 1% | `peak` |
+|---|---|---|---|---|
+| A token, from its making to its viewer | Under 1 ms, for three hops on loopback | 74 ms | 220 ms | |
+| A step reaches its server | Under 1 ms | 16 ms | 147 ms | 3.4, 23 |
+| It waits in Stoker's queues | 0 | 0 | 579 ms | 0, 0 |
+| It waits in the engine's | 0 | 0 | 778 ms | 0, 459 |
+| Its result reaches its agent | About 2 ms, for one replicated sync (estimated) | 28 ms | 141 ms | 12, 35 |
+
+Of all steps' time, 96.7% was warm service, 1.2% the engines' queues, 0.9% commits, 0.6% dispatch, 0.4% Stoker's queues and 0.3% slower service. The slowest 1% of short steps lost 56% of their time in engines' queues and 31% in Stoker's, and only 7% to dispatch and commits. So **the CPU decides how large a fleet fits, and the queues for prefill decide its tail.** Old chats come back cold, and the servers take no hints: the run prefilled 1.17 times the least, where `peak` did 1.03.
+
+### Where the cores went
+
+These are from the kernel's counters over the window. Sending is the kernel's time, which is mostly sockets.
+
+| The whole VM | Computing | Sending | Waiting for disk | Stolen | Idle | MB/s sent, and written |
+|---|---|---|---|---|---|---|
+| `production`, 0.1 | 60% | 13% | 1.5% | 4% | 21% | 191, 27 |
+| `production`, 1 | 73% | 13% | 0.7% | 1% | 12% | 230, 39 |
+| `production-mixed`, 0.05 | 47% | 14% | 2.4% | 2% | 35% | 102, 29 |
+
+| Role, at 0.1 | Cores | In the kernel | Its busiest process | Processes waiting for a core | `peak` | The rest of its time, it waits for |
+|---|---|---|---|---|---|---|
+| Hosts and their workers | 10.2 | 1.06 | 0.83 | 1.6 | 0.90 | Hardly anything: polls take whatever CPU is free |
+| Model nodes | 5.0 | 0.79 | 0.65 | 2.0 | 0.28 | A core, and then tokens |
+| Ledger | 2.3 | 0.79 | 1.31 | 0.2 | 1.04 | Requests |
+| Sandbox nodes | 0.46 | 0.04 | 0.21 | 0.1 | 0.40 | Tools' sleeps |
+| Viewers | 3.0 | 0.32 | 0.55 | 0.3 | 0.03 | Text |
+| Stand-ins | 2.5 | 0.82 | 0.63 | 1.0 | 0.22 | Their next step, and a core |
+
+The limit for the cores is about 2.9. That is `peak`'s 2.63, and 3.2 µs for each token, which nginx took on another machine to pass on events of four tokens. The run took **6.2 times that**. Above `peak`, it spent **186 µs a watched token**, with tools, TLS and waking counted in. The ratio of 6.8 flatters the baseline, since a tenth of `peak` costs twice as much a step as the whole does.
+
+### The whole size
+
+It opened 40,000 sessions in 50 s, and built their histories in 208 s. The load then rises for about five minutes, towards 800,000 tokens a second. The run was stopped after two.
+
+| Seconds | Tokens a second | Lag, p99, ms | Overhead, p99, ms | Short steps, p99 over warm time |
+|---|---|---|---|---|
+| 0 to 10 | 14,000 | 96 | 323 | 2.8 |
+| 10 to 20 | 63,000 | 252 | 660 | 3.0 |
+| 30 to 40 | 142,000 | 1,070 | 2,168 | 5.2 |
+| 70 to 80 | 253,000 | 3,584 | 6,272 | 15 |
+| 110 to 120 | 297,000 | 4,892 | 6,717 | 24 |
+
+The machine was full, and the stand-ins were 0.4 s late too. Model nodes paused for up to 4.3 s, so hosts took instances for lost 650 times. 386 steps ran again, and 381 replies were left wrong on their viewers' screens. Steps lost 22% of their time to dispatch and commits.
+
+### `production-mixed`
+
+Its histories took 508, 912 and 1,018 s, against a limit of 625 s of prefill. A planner with 2 MB took 0.82 s to wake at the median. Its first token took 8.1 s, of which **6.3 s is the prefill of its cold chat**. Those prefills used 60% of the lanes, and the slowest short steps lost 51% of their time in engines' queues, 22% in Stoker's, and 20% to misses of their own. One turn stalled for 219 s, which was not traced. So this scenario needs a cache tier or a policy before it needs a faster host.
+
+Hosts started 1,473 agent workers in it, and 206 in `production`, where `peak` starts two. That was not traced either.
