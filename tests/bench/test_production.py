@@ -98,6 +98,18 @@ def test_a_spoilt_piece_is_wrong_text(tmp_path, monkeypatch, spoil):
     assert report["violations"]["wrong_answer"] == 0
 
 
+def test_another_agents_text_is_wrong_text(tmp_path, monkeypatch):
+    show, swapped = Viewer.show, {"agent-1": "agent-2", "agent-2": "agent-1"}
+
+    def show_swapped(viewer, piece):
+        show(viewer, replace(piece, label=swapped.get(piece.label, piece.label)))
+
+    monkeypatch.setattr(Viewer, "show", show_swapped)
+    report = simulate(tmp_path, *KEYS)
+    assert report["violations"]["wrong_text"] > 0
+    assert report["live_text"]["not_live"] > 0
+
+
 def test_late_text_makes_a_run_invalid(tmp_path, monkeypatch):
     def made_earlier(kit, tag, key, offset, at):
         kit.recorder.made.add(int(tag, 16), key ^ offset if offset else 0, at - 0.3)

@@ -116,7 +116,7 @@ VIEWED = RowLayout("viewed", MADE.fields)
 """A viewer got a marked character. `step` names the turn's opening call."""
 
 SHOWN = RowLayout("shown", {"step": "q", "value": "q", "ended": "i", "at": "d"})
-"""A digest of all that a viewer has of one reply. `step` names the turn's opening call. `ended`: it
+"""A digest of all that a viewer has of one reply. `step` is the first of its agent. `ended`: it
 has since heard of something that can only come after the reply's commit."""
 
 LAYOUTS = DELIVERIES, STARTS, ENDS, WORK, VISITS, MADE, VIEWED, SHOWN

@@ -7,7 +7,14 @@ from collections.abc import Callable
 
 import numpy as np
 
-from stoker.bench.analysis.evidence import Array, SessionRecords, count_of, first_of, repeats
+from stoker.bench.analysis.evidence import (
+    Array,
+    SessionRecords,
+    count_of,
+    first_of,
+    repeats,
+    with_agent,
+)
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.records import SESSION_SHIFT, Seen
 
@@ -103,9 +110,9 @@ def refused_admitted(evidence: SessionRecords, expected: Expectations) -> Array:
 
 
 def wrong_text(evidence: SessionRecords, expected: Expectations) -> Array:
-    """What a viewer was left with of a reply is not what was committed. It names the turn."""
+    """What a viewer was left with of a reply is not one that its agent was given."""
     shown = evidence.shown[evidence.shown["ended"] == 1]
-    wrong: Array = shown["step"][~np.isin(shown["value"], evidence.deliveries["value"])]
+    wrong: Array = shown["step"][~np.isin(with_agent(shown), with_agent(evidence.deliveries))]
     return wrong
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stoker.bench.records import (
+    AGENT_SHIFT,
     DELIVERIES,
     ENDS,
     MADE,
@@ -112,6 +113,12 @@ def first_of(rows: Array, field: str, steps: Array, default: float) -> Array:
         return np.full(len(steps), default)
     index = np.minimum(np.searchsorted(rows["step"], steps), len(rows) - 1)
     return np.where(rows["step"][index] == steps, rows[field][index], default)
+
+
+def with_agent(rows: Array) -> Array:
+    """Each row's value, mixed with its session, turn and agent."""
+    mixed: Array = rows["value"] ^ rows["step"] >> AGENT_SHIFT
+    return mixed
 
 
 def count_of(rows: Array, steps: Array) -> Array:

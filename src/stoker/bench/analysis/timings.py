@@ -5,7 +5,7 @@ Every time that comes out of here is in scenario seconds, from the start of the 
 
 import numpy as np
 
-from stoker.bench.analysis.evidence import Array, SessionRecords, count_of, first_of
+from stoker.bench.analysis.evidence import Array, SessionRecords, count_of, first_of, with_agent
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.planning.scenario import LEDGER_MEMBERS
 from stoker.bench.records import SESSION_SHIFT, TURN_SHIFT, WHOLE, Seen
@@ -127,10 +127,9 @@ def step_times(
     rows["carried_s"] = 0
     rows["carried_s"][1:][follows] = np.maximum(0, commit_s[:-1][follows])
     rows["watched_tokens"] = 0 if clock.course.job.has_no_viewers else expected.watched_tokens
-    values = first_of(evidence.deliveries, "value", steps, -1)
-    rows["shown_live"] = np.isin(steps, evidence.made["step"]) & np.isin(
-        values, evidence.shown["value"]
-    )
+    deliveries = evidence.deliveries
+    shown = deliveries["step"][np.isin(with_agent(deliveries), with_agent(evidence.shown))]
+    rows["shown_live"] = np.isin(steps, evidence.made["step"]) & np.isin(steps, shown)
     rows["known_tokens"] = np.where(served, expected.known_tokens, 0)
     rows["cached_tokens"] = np.minimum(
         first_of(won, "cached_tokens", steps, 0), rows["known_tokens"]

@@ -77,7 +77,7 @@ class GatewayVisit:
     async def answer(self, turn: TurnWork) -> str:
         step, answer = step_id(turn.session, turn.index), None
         self.watched = {n: agent_label(n) for n in watched_agents(self.session, turn)}
-        self.viewer = Viewer(self.kit, step, set(self.watched.values()))
+        self.viewer = Viewer(self.kit, step, self.watched)
         self._planner.note(step | WHOLE, 0)
         try:
             answer = await self._planner.plan(turn)

@@ -5,7 +5,7 @@ from contextlib import aclosing, asynccontextmanager, suppress
 
 from aiohttp import ClientSession
 
-from stoker.bench.kit import RESTARTING_AGENT, ROOT_AGENT, Kit, agent_label, tenant_name
+from stoker.bench.kit import RESTARTING_AGENT, ROOT_AGENT, Kit, tenant_name
 from stoker.bench.planning.work import SessionWork, TurnWork, watched_agents
 from stoker.bench.records import Seen, digest, step_id
 from stoker.bench.users.clients import Clients
@@ -77,7 +77,7 @@ class _Visit:
     async def answer(self, turn: TurnWork) -> str:
         if watched := watched_agents(self._session, turn):
             step = step_id(turn.session, turn.index)
-            return await self._watch(turn, Viewer(self._kit, step, set(map(agent_label, watched))))
+            return await self._watch(turn, Viewer(self._kit, step, watched))
         async with self._reaching(turn) as handle:
             while (answer := (await handle.next_event(TurnAnswer)).value).turn < turn.index:
                 self._see(Seen.REPEATED, answer.turn)

@@ -1,11 +1,11 @@
 """What a user who watches a turn has been shown, and when."""
 
-from collections.abc import Collection
+from collections.abc import Iterable
 
 from xxhash import xxh3_64
 
-from stoker.bench.kit import Kit
-from stoker.bench.records import Seen
+from stoker.bench.kit import Kit, agent_label
+from stoker.bench.records import AGENT_SHIFT, Seen
 from stoker.client import Provisional
 from stoker.standins.pacing import HEAD_CHARS, MARK_STRIDE, marks_of
 
@@ -24,12 +24,12 @@ class _Reply:
 
 
 class Viewer:
-    """Of the turn whose opening call is `step`. It shows the agents with these labels."""
+    """Of the turn whose opening call is `step`. It shows these of the turn's agents."""
 
-    def __init__(self, kit: Kit, step: int, labels: Collection[str]) -> None:
+    def __init__(self, kit: Kit, step: int, agents: Iterable[int]) -> None:
         self._kit = kit
         self._step = step
-        self.labels = labels
+        self.labels = {agent_label(index): index for index in agents}
         self._replies: dict[str, _Reply] = {}
 
     def show(self, piece: Provisional) -> None:
@@ -58,7 +58,8 @@ class Viewer:
         now = self._kit.wall()
         for reply in self._replies.values():
             ended = answered or latest[reply.label] is not reply
-            self._kit.recorder.shown.add(self._step, reply.hash.intdigest() >> 1, ended, now)
+            agent = self._step | self.labels[reply.label] << AGENT_SHIFT
+            self._kit.recorder.shown.add(agent, reply.hash.intdigest() >> 1, ended, now)
 
     def _time(self, reply: _Reply, text: str) -> None:
         if not reply.mark:
