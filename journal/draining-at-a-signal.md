@@ -24,6 +24,6 @@ A setting for the 25 s was left out: `stoker drain` still serves calls of any le
 
 ## What is left
 
-- The heir replays only after the owner has let go, so a host's drain still pauses each working session for its replay.
+- The heir replays only after the owner has let go, so a host's drain still pauses each working session for its replay. [A design for that](replaying-early.md) is off by default.
 - A sandbox that gives up a running call at 20 s loses what that object's background programs wrote since its last call.
 - Streams of a stopping host break when it exits, and clients reconnect.

@@ -76,7 +76,8 @@ class NodeConfig(_Table, kw_only=True):
     """`host:port` for clients on a host; for metrics and health on other nodes."""
     instances: list[InstanceConfig] = []
     workers: int = 0
-    """Shared tool worker processes of this node. 0: choose from the cores."""
+    """Shared tool worker processes of this node, or on a host, how many tenants can have agent
+    workers of their own. 0: choose from the cores, or 64."""
 
 
 class LedgerMember(_Table, kw_only=True):
@@ -148,6 +149,10 @@ class ClusterConfig(_Table, kw_only=True):
     stays small enough for a member to return under load. It is off until that has been shown on
     many machines. Turn it on to try a cell of thousands of steps a second. It can be turned off
     again. See journal/log-in-frames.md."""
+    replay_early: bool = False
+    """In a drain or a balance, the next owner replays a shard's working sessions while the last
+    still runs them, so they pause for less. It is off until it has run under the fault trials on
+    real processes. Turn it on if deploys pause long sessions. See journal/replaying-early.md."""
     lease_grace_s: Annotated[float, Meta(ge=0, le=600)] = 0.0
     """How long objects and their running methods outlast an outage of the ledger. `stoker init`
     sets it. It is off otherwise, since objects wait this long after every node has restarted at

@@ -40,9 +40,12 @@ class Core:
     def start(self, name, journal=(), tenant="a", uid=None, rules=LOOP_RULES, chats=(), **args):
         uid = uid or f"u{next(self._numbers)}"
         start = RunStart(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0, 0, rules)
-        task = AgentTask(start._replace(chats=chats), self.version)
-        self._due[task] = 1 + len(journal)
-        self.executor.start(StartAgent(task, list(journal), bool(journal)))
+        return self.begin(start._replace(chats=chats), journal)
+
+    def begin(self, start, journal, early=False):
+        self._due[task := AgentTask(start, self.version)] = 1 + len(journal)
+        order = StartAgent(task, list(journal), bool(journal))
+        (self.executor.start_early if early else self.executor.start)(order)
         return task
 
     def answer(self, task, call, value=None, status=OutcomeStatus.OK, **fields):

@@ -68,7 +68,7 @@ def instances(n):
 
 
 class Trial:
-    frame_log = False
+    frame_log = replay_early = False
 
     def __init__(self, seed, policy=None, hosts=None, shards=4, cells=None):
         self.rng = rng = Random(seed)
@@ -83,6 +83,7 @@ class Trial:
             shards=shards,
             cells=cells or rng.choice((1, 1, 1)),
             frame_log=self.frame_log,
+            replay_early=self.replay_early,
         )
         policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
         weather = sim.Weather(  # slow weather widens the windows that a fault can fall into
@@ -368,3 +369,11 @@ def run_trial(seed, script=Trial.storm, kind=Trial, **options):
 
 def _first_cause(error):
     return _first_cause(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
+
+
+class EarlyTrial(Trial):
+    replay_early = True
+
+
+def run_early_trial(seed):
+    return run_trial(seed, kind=EarlyTrial)

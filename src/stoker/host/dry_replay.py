@@ -57,29 +57,35 @@ class DryReplay:
                 over.set()
 
         version = upgrades.version_to_run(history, start.offer, runtime.state.versions)
-        task = DryRun(start, version, hear)
-        runtime.executor.start(StartAgent(task, journal, replaying=True))
+        await self._execute(runtime, StartAgent(DryRun(start, version, hear), journal, True), over)
+        self.chats += chats_of(start, asked)
+        return [*children.values()]
+
+    async def run_tree(self, runtime: Runtime, root: RunStart, history: History) -> None:
+        starts = [root]
+        while starts and not self.trouble:
+            start = history.current_start(starts.pop(0))
+            starts += (child_start(start, call) for call in await self.run(runtime, start, history))
+
+    async def _execute(self, runtime: Runtime, order: StartAgent, over: asyncio.Event) -> None:
+        runtime.executor.start(order)
         try:
             await over.wait()
         finally:
-            runtime.executor.stop(StopAgent(task))
-        self.chats += chats_of(start, asked)
-        return [*children.values()]
+            runtime.executor.stop(StopAgent(order.task))
 
 
 async def replay_dry(
     runtime: Runtime, key: str, history: History, is_waiting: bool = False
 ) -> DryReplay:
     trial = upgrades.trial_of(history, runtime.state.code, True) if is_waiting else None
-    replay, starts = DryReplay(), [history.first_start(id_in(key))._replace(trial=trial)]
+    replay, root = DryReplay(), history.first_start(id_in(key))._replace(trial=trial)
     if offer := is_waiting and upgrades.offer_for(history, runtime.state.offered_version(history)):
-        await replay.run(runtime, history.current_start(starts[0]._replace(offer=offer)), history)
+        await replay.run(runtime, history.current_start(root._replace(offer=offer)), history)
         if not replay.upgrades:
             return replay
         history = upgrades.as_upgraded(history, offer.version, runtime.state.code)
-        starts = [starts[0]._replace(trial=upgrades.trial_of(history, runtime.state.code, False))]
+        root = root._replace(trial=upgrades.trial_of(history, runtime.state.code, False))
     replay.trouble = upgrades.why_unknown(history, runtime.state.versions)
-    while starts and not replay.trouble:
-        start = history.current_start(starts.pop(0))
-        starts += (child_start(start, call) for call in await replay.run(runtime, start, history))
+    await replay.run_tree(runtime, root, history)
     return replay

@@ -411,7 +411,8 @@ class Host:
                 shard.interrupt()
             late_s = now - slept_s - period_s
             self._peers.on_tick(late_s)
-            if not self._owned_shards.takeovers.busy:  # A replay takes all that is spare.
+            is_replaying = self._owned_shards.takeovers.busy or self._owned_shards.early.busy
+            if not is_replaying:  # A replay takes all that is spare.
                 self._admission.concurrency.on_tick(late_s, rt.executor.is_behind(), now)
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))

@@ -322,6 +322,9 @@ class AgentRun(Protocol):
     def feed(self, entry: Entry, replaying: bool) -> None:
         """Deliver one committed entry, and run until it waits. Raises `Parked`."""
 
+    def extend(self, start: RunStart) -> None:
+        """Go on as a run of `start` would, which differs only in its trial and later decisions."""
+
     def unhandled(self) -> Sequence[Failure] | None:
         """The oldest failures that it has not handled. None if they are as when last asked."""
 

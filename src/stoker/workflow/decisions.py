@@ -58,6 +58,12 @@ class Decisions:
         self.is_judging = False
         """A value is being read, so the reads of its parts are not judged by themselves."""
 
+    def extend(self, stored: Iterable[tuple[int, bytes]]) -> None:
+        """Take those that have been stored since it was made, for steps that have yet to run."""
+        self._stored |= (later := dict(stored))
+        self._last = max([self._last, *later])
+        self.is_in_use |= bool(later)
+
     def begin_step(self, number: int) -> None:
         self.is_fixed, self.current = number <= self._last, None
         self._counts.clear()

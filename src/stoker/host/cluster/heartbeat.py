@@ -61,6 +61,10 @@ class Heartbeat(Struct, array_like=True):
     weight: int = 0
     """Its share of the shards is in proportion to this. A host of those releases has none."""
     lag_s: float = 0.0
+    offers: dict[int, str] = {}
+    """The shards that it will give up once these hosts have replayed their sessions."""
+    prepared: tuple[int, ...] = ()
+    """The shards of others that it has replayed. No other host takes one when it is given up."""
 
 
 @dataclass(slots=True)

@@ -43,6 +43,8 @@ class Peers:
         """Most of them are out of this one's reach, so their clients cannot get at its shards."""
         self.has_surplus = False
         """It owns more than its share of the shards."""
+        self.handovers: Callable[[], tuple[dict[int, str], tuple[int, ...]]] = lambda: ({}, ())
+        """Gives its heartbeat's `offers` and `prepared`."""
         self.prepared: Callable[[], bool] = lambda: True
         """Whether the host has loaded the app, and heard enough of the others, to take sessions."""
         self._ctx = ctx
@@ -148,6 +150,7 @@ class Peers:
         heartbeat.versions, heartbeat.adopted = self._versions, self._adopted
         heartbeat.draining, heartbeat.writes_versions = not able, True
         heartbeat.weight, heartbeat.lag_s = self._weight.value, self._weight.lag_s
+        heartbeat.offers, heartbeat.prepared = self.handovers()
         return heartbeat
 
     def _warn(self, topic: str, text: str) -> None:

@@ -97,6 +97,10 @@ class Executor(Protocol):
 
     def start(self, order: StartAgent) -> None: ...
 
+    def start_early(self, order: StartAgent) -> None:
+        """As `start`, for a session that this host is about to take over. A later `start` of the
+        same agent may go on from this run. It still gets its own `stop`."""
+
     def feed(self, order: FeedAgent) -> None: ...
 
     def stop(self, order: StopAgent) -> None: ...

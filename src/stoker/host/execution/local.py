@@ -32,6 +32,8 @@ class LocalExecutor(Slices):
             self._counters["entries_replayed"] += len(order.journal)
         self._queue.add(queue, run.advance)
 
+    start_early = start
+
     def feed(self, order: FeedAgent) -> None:
         run = self._runs[order.task]
         run.journal.append(order.entry)

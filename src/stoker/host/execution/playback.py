@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from stoker.host.execution.fairness import SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent
 from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import AgentRun, Call, Fork, Parked, Program
+from stoker.workflow.calls import AgentRun, Call, Fork, Parked, Program, RunStart
 from stoker.workflow.rules import CONTRACT_RULES
 
 CALLS_A_PIECE = 32
@@ -81,6 +81,19 @@ class Playback:
         news = run.unhandled(), plain, run.unread, decided, run.has_returned(), ending.restarting
         self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news, ending.bug))
         return self.fed < self._stretch
+
+    def extend(self, start: RunStart, replay_count: int) -> bool:
+        """It has had all its entries so far. False if those are all, and it fails its trial."""
+        if self.halted or self.run is None:
+            return False
+        self.task.start, self.replay_count = start, replay_count
+        self.run.extend(start)
+        try:
+            if start.trial and start.trial.entries == self.fed:
+                self.program.judge(self.run, start.trial)
+        except Parked:
+            self.halted = True
+        return not self.halted
 
     def awaited_calls(self) -> list[int]:
         return [] if self.run is None or self.halted else self.run.awaited_calls()

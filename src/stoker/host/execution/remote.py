@@ -1,12 +1,13 @@
 """The host's side of a run or a check, which is in a worker process."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 
 from msgspec.structs import replace
 
-from stoker.host.execution import wire
+from stoker.host.execution import early, wire
 from stoker.host.execution.changes import StateReplica
 from stoker.host.execution.fairness import FairQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, OnEvent, StartAgent
@@ -53,6 +54,7 @@ class RemoteRun:
     the core has not had. Once it has lost a worker, it takes another only when it has work."""
 
     __slots__ = (
+        "_again",
         "_calls",
         "_calls_made",
         "_decided",
@@ -67,6 +69,7 @@ class RemoteRun:
         "_replay_count",
         "_replaying",
         "_replica",
+        "_reports",
         "_sent",
         "_waiters",
         "_weight",
@@ -88,6 +91,7 @@ class RemoteRun:
         pool: AgentWorkerPool,
         work: FairQueue,
         emit: OnEvent,
+        is_early: bool = False,
     ) -> None:
         self.task, self.journal, start = order.task, order.journal, order.task.start
         self.tenant, self.agent = start.tenant, start.name
@@ -112,7 +116,29 @@ class RemoteRun:
         self._waiters: list[asyncio.Event] = []
         self._losses: tuple[tuple[Loss, int], ...] = ()
         """How and where it has lost a worker, since it last had no work."""
+        self._reports: deque[wire.RanPart] | None = deque() if is_early else None
+        """Of an early run: all that it has reported, for as long as it could become a real one."""
+        self._again: deque[wire.RanPart] | None = None
+        """Once it has become one: those that the core has yet to have."""
         self._begin()
+
+    def become(self, order: StartAgent) -> bool:
+        """Make an early run the real one, if it has done just what that would have. The core then
+        gets its reports again, with no code run a second time."""
+        reports, worker = self._reports, self.worker
+        if reports is None or worker is None or self._owed or self.halted:
+            return False
+        if not early.is_a_beginning_of(order, self.task, self.journal):
+            return False
+        start = order.task.start
+        self.task, self.journal, self._decided = order.task, order.journal, dict(start.decided)
+        self._replica, self._replay_count = StateReplica(start.chats), len(order.journal)
+        self._fed = self._events = self._calls_made = 0
+        self._owed, self._reports, self._again = 1 + len(order.journal), None, reports
+        worker.send(wire.Extend(self.number, start.trial, start.decided, self._replay_count))
+        if self._sent < len(self.journal):
+            self._send_entries(worker)
+        return True
 
     def feed(self, entry: Entry) -> None:
         self.journal.append(entry)
@@ -152,7 +178,9 @@ class RemoteRun:
         worker = self.worker = pool.choose(self.tenant, self.agent, self._place, rescue, weight > 0)
         self._weigh(max(weight, 0))
         self.number = worker.add(self)
-        self._calls, self._sent = [], 0
+        self._calls, self._sent, self._again = [], 0, None
+        if self._is_torn:
+            self._reports = None
         self._replica.passed.clear()
         if start.chats and self.agent in pool.chat_readers:
             for place, chat in enumerate(start.chats):
@@ -270,12 +298,19 @@ class RemoteRun:
     def on_report(self, report: wire.Report) -> None:
         self._work.add(self.queue, partial(self._take, report))
 
-    def _take(self, report: wire.Report) -> None:
+    def _take(self, report: wire.Report) -> bool | None:
+        """True if it is to be called again."""
         if report.job != self.number:
-            return
+            return None
         if isinstance(report, wire.RanPart):  # Nearly all are, and `match` is slow.
-            return self._take_part(report)
+            self._take_part(report)
+            return None
         match report:
+            case wire.Extended() if self._again:
+                self._take_part(self._again.popleft())
+                return True
+            case wire.NotHere():  # A new replay fails its trial too, and says why.
+                self._move(self._place)
             case wire.FetchJournal():
                 assert self.worker is not None
                 self._send_entries(self.worker)
@@ -288,6 +323,7 @@ class RemoteRun:
                 self._pool.incidents.note_slow_replay(self.task.start, seconds)
             case wire.RunHalted():
                 self._park(report.parked())
+        return None
 
     def _begin_with_messages(self) -> None:
         self._pool.chat_readers.add(self.agent)
@@ -298,10 +334,13 @@ class RemoteRun:
         entry = journal[self._fed] if self._fed < len(journal) else None
         for change in part.changes:
             if not replica.change_chat(change, entry):
+                self._reports = None
                 if change.source is not None and self._is_torn:  # Its source has moved on.
                     self._is_torn = False
                     return self._begin_with_messages()
                 return self._park(strayed(self.agent, "a chat has other messages when replayed"))
+        if self._reports is not None:
+            self._reports.append(part)
         calls = self._calls
         calls += map(replica.complete, part.calls)
         self._is_torn = type(part) is not wire.Ran
@@ -327,6 +366,7 @@ class RemoteRun:
             replica.forget_passed()
         if part.decided is not None:
             add_decision(self._decided, *part.decided)
+            self._reports = None  # Its owner may have decided otherwise.
         news = part.more, part.unhandled, part.plain, part.unread, part.decided, part.returned
         self._emit(
             AgentRan(self.task, entry, calls, part.cancels, ended, *news, part.restarting, part.bug)

@@ -10,7 +10,15 @@ from msgspec import Struct
 
 from stoker.net.bulk import Weighers
 from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
-from stoker.workflow.calls import Blocking, Call, OutcomeChanged, Parked, RunStart, Unconfirmed
+from stoker.workflow.calls import (
+    Blocking,
+    Call,
+    OutcomeChanged,
+    Parked,
+    RunStart,
+    Trial,
+    Unconfirmed,
+)
 
 BATCH_BYTES = 1 << 17
 """Journals and reports are cut into messages of about this size, which take little time each."""
@@ -92,7 +100,15 @@ class ChatText(_Wire, tag=7):
     messages: list[bytes]
 
 
-Order = BeginRun | ChatText | Feed | StopJob | CheckArgs | CheckMessage | ListAwaited
+class Extend(_Wire, tag=8):
+    """An early run is now the real one. Answered by `Extended`, or if its trial fails `NotHere`."""
+
+    trial: Trial | None
+    decided: tuple[tuple[int, bytes], ...]
+    replay_count: int
+
+
+Order = BeginRun | ChatText | Extend | Feed | StopJob | CheckArgs | CheckMessage | ListAwaited
 
 
 class ChatChange(Struct, array_like=True, gc=False):
@@ -186,6 +202,10 @@ class ReplaySlow(_Wire, tag=8):
     seconds: float
 
 
+class Extended(_Wire, tag=9):
+    pass
+
+
 Report = (
     ReplaySlow
     | RanPart
@@ -196,6 +216,7 @@ Report = (
     | NeedsMessages
     | Checked
     | NotHere
+    | Extended
 )
 
 

@@ -84,6 +84,12 @@ class _HostedRun:
             self._worker.send(wire.ReplaySlow(self._begin.job, self._replay_s))
         return has_more
 
+    def extend(self, order: wire.Extend) -> None:
+        self._worker.pulse(order.job, self.playback.fed)
+        start = self.playback.task.start._replace(trial=order.trial, decided=order.decided)
+        goes_on = self.playback.extend(start, order.replay_count)
+        self._worker.send(wire.Extended(order.job) if goes_on else wire.NotHere(order.job))
+
     def close(self) -> None:
         self._worker.pulse(self._begin.job)
         self.playback.close()
@@ -183,6 +189,9 @@ class AgentWorker:
                 self._begin(order)
             case wire.ChatText():
                 self._texts[order.place] += order.messages
+            case wire.Extend():
+                job = self._jobs[order.job]
+                self.queue.add(job.playback.queue, partial(job.extend, order))
             case wire.StopJob():
                 if (job := self._jobs.pop(order.job, None)) is not None:
                     job.playback.halted = True

@@ -16,7 +16,9 @@ from stoker.context import NodeContext
 from stoker.host.cluster.heartbeat import HEARTBEAT_S, SUSPECT_S
 from stoker.host.cluster.peers import Peers
 from stoker.host.shards import placement
+from stoker.host.shards.early import EarlyReplays
 from stoker.host.shards.heads import VERSIONS, Heads, batches
+from stoker.host.shards.offers import Offers, claimants, offered_to
 from stoker.host.storage.records import Head
 from stoker.ledger.interface import Items, LedgerUnavailable
 
@@ -39,6 +41,8 @@ TAKES_AT_ONCE = 12
 class ShardHolder(Protocol):
     """The host, as `Ownership` sees it."""
 
+    @property
+    def early(self) -> EarlyReplays: ...
     def draining(self) -> bool: ...
     def held(self) -> Mapping[int, int]:
         """The epoch of each shard that it runs or is still letting go of."""
@@ -80,6 +84,8 @@ class Ownership:
         """When a shard last left the cell."""
         self._in_rounds = False
         """It has kept shards back for a later round."""
+        self._offers = Offers()
+        peers.handovers = lambda: (dict(self._offers.heirs), holder.early.ready)
         self._poked = asyncio.Event()
         self._now = asyncio.get_running_loop().time
 
@@ -156,6 +162,7 @@ class Ownership:
         if not all(heartbeat.writes_versions for heartbeat in monitor.hosts.values()):
             heads.forget_versions()
         await heads.catch_up(reads.versions)
+        self._holder.early.follow(offered_to(me, monitor.hosts))
         if not self._peers.may_own or heads.owned.keys() - reads.owners - monitor.hosts.keys():
             return
         hosts = self._peers.candidates()
@@ -164,17 +171,28 @@ class Ownership:
         orphans = sorted(n for name, its in heads.owned.items() if name not in hosts for n in its)
         surplus = -lacks.get(me, -len(mine))
         self._peers.has_surplus = surplus > 0
+        spare = mine if surplus > 0 else ()
+        for shard in self._offers.take_due(spare, lacks, monitor.hosts, self._now()):
+            self._holder.give_up(shard)
+            self._round_s = self._now()
         if surplus <= 0:
             self._in_rounds = False
+        elif self._offers.heirs:
+            pass  # Its last round is not over.
         elif me not in lacks or not (orphans or self._now() < self._left_s + LEAVING_S):
             order = sorted(mine)
             if slow := 0 < hosts.get(me, 0) < max(hosts.values()):
                 # One session may be what slows it, and would slow each next owner in turn.
                 order.remove(busiest := max(order, key=self._holder.most_steps))
                 order.insert(0, busiest)
-            self._give(order[-surplus:], self._sessions_allowed(lacks, slow))
+            allowed = self._sessions_allowed(lacks, slow)
+            may_wait = self._ctx.cluster.replay_early and allowed < inf and not slow
+            self._give(order[-surplus:], allowed, lacks if may_wait else {})
         # A head that names us but that we do not hold is a takeover whose answer was lost.
-        wanted = mine.union(placement.inheritance(orphans, lacks, me))
+        claimed = claimants(lacks, monitor.hosts)
+        unclaimed = [shard for shard in orphans if shard not in claimed]
+        wanted = mine.union(placement.inheritance(unclaimed, lacks, me))
+        wanted.update(shard for shard in orphans if claimed.get(shard) == me)
         await self._take(heads, wanted.difference(self._holder.held()))
 
     def _sessions_allowed(self, lacks: dict[str, int], slow: bool) -> float:
@@ -191,9 +209,10 @@ class Ownership:
             return inf
         return due * SESSIONS_AN_HEIR * max(sum(count > 0 for count in lacks.values()), 1)
 
-    def _give(self, shards: list[int], sessions_allowed: float) -> None:
+    def _give(self, shards: list[int], sessions_allowed: float, heirs: dict[str, int]) -> None:
         """Those with no working session go at once. Any that fall quiet later wait for a round, or
-        a trickle of them would never leave the calm that the others need."""
+        a trickle of them would never leave the calm that the others need. The others are first
+        offered to the `heirs`, each of which lacks so many shards."""
         if self._in_rounds and not sessions_allowed:
             return
         for shard in reversed(shards):
@@ -203,6 +222,9 @@ class Ownership:
                     continue
                 sessions_allowed -= sessions
                 self._round_s = self._now()
+                if self._offers.make(shard, heirs, self._now()):
+                    self.poke()
+                    continue
             self._holder.give_up(shard)
 
     async def _take(self, heads: Heads, shards: Collection[int]) -> None:

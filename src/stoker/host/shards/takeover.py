@@ -56,6 +56,14 @@ async def _with_frames(ledger: Ledger, read: dict[int, list[Items]]) -> dict[int
     return found
 
 
+async def read_unowned(ledger: Ledger, shard: int) -> tuple[Items, Items, Items] | None:
+    """The arguments of `Contents.sort`, for a shard that its owner is still writing. They may not
+    be of one moment. None if a frame cannot be read."""
+    *kinds, sources = await ledger.read([*ranges_of(shard), Range.key(sources_key(shard))])
+    found = (await _with_frames(ledger, {shard: [*kinds, [], sources]})).get(shard)
+    return found and found[:3]
+
+
 def _ranges(shard: Shard) -> list[Range]:
     return [*ranges_of(shard.number), shard.tombstones.keys, Range.key(sources_key(shard.number))]
 
