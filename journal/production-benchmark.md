@@ -23,7 +23,7 @@ A token's time is that of the engine step that made it. So it counts the wait fo
 
 ## What I got wrong
 
-- **The viewers' own garbage collector was most of the lag's tail.** The first valid run, at a scale of 0.08, had a p99 of 220 ms in every slice, whatever its load. Its generators were 168 ms late at p99. The client leaves a cycle at each read, and generators collected 100,000 objects at a time, in 160 ms. With rounds of 2,000 they were 5 to 8 ms late. Read `lag_ms` before `token_lag_ms`.
+- **The viewers' own garbage collector made the text look late.** The first valid run, at a scale of 0.08, had a p99 of 220 ms in every slice, whatever its load. Its generators were 168 ms late at p99. The client leaves a cycle at each read, and generators collected 100,000 objects at a time, in 160 ms. With rounds of 2,000 they were 5 to 8 ms late. Read `lag_ms` before `token_lag_ms`.
 - **A viewer gave up on a silent host after 2 s.** When a shared disk stalled the ledger, it attached again and had lost the ends of 11 replies. It now changes hosts only in runs with faults.
 - **`wrong_text` first asked only whether some agent was given that text.** A test that swapped two viewers' text passed. It now matches the turn and the agent. The baseline has the weaker check.
 

@@ -12,6 +12,7 @@ They need 32 cores that nothing else is using, so one such VM was borrowed for t
 2. What happens at the whole size of 40,000 sessions?
 3. How many times the cores of `peak` does it take, at the same size?
 4. The same for `production-mixed`.
+5. Once live text is pushed and schemas are made once, what does the same size cost, and what is the largest that holds?
 
 ## The baseline
 
