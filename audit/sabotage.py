@@ -55,11 +55,7 @@ EDITS = {
     "every-promise": [("sandbox/grace.py", "return min(host.promise", "return max(host.promise")],
     "state": [("sandbox/state.py", "target.state_version != held.version", "not held.present")],
     "chat-digest": [
-        (
-            "control/chats.py",
-            "elif chat.lent or len(chat.transcript.messages) > prompt.base_count:",
-            "elif chat.lent:",
-        )
+        ("control/chats.py", " or len(base.transcript.messages) > prompt.base_count:", ":")
     ],
     "early-end": [("workflow/replay/run.py", "elif not pending.open and not", "elif not")],
     "late-cancel": [("host/core/agents.py", "if future.cancels > child.last_cancel:", "if False:")],

@@ -89,7 +89,15 @@ async def test_a_compacted_chat_goes_on_from_the_model_s_summary(gateway, keyed)
         check_goes_on_from_the_summary(mock.chats[-1])
 
 
-@pytest.mark.parametrize("reply", [said("It was", "length"), said(" ")])
+@pytest.mark.parametrize(
+    "reply",
+    [
+        said("It was", "length"),
+        said(" "),
+        said("Let me look.", "tool_calls", tool_calls=[CALL]),
+        said("Sorry.", refusal="I cannot do that."),
+    ],
+)
 async def test_a_summary_that_is_cut_or_empty_is_an_error(gateway, reply):
     async with mocked(reply) as mock, gateway(mock.url) as cluster:
         with pytest.raises(openai.InternalServerError, match="no whole summary"):

@@ -10,7 +10,6 @@ from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.hosts import Host
 from tests.policy.office import in_office
-from tests.policy.server import Server, chat
 from tests.policy.test_overload import stalled_crowd
 from tests.policy.test_slots import fan_out_beside_users
 
@@ -146,15 +145,6 @@ def test_a_tenant_within_its_share_is_not_refused_for_the_late_steps_of_several_
     host.limit(100, "model", cached=True, strain=1.0, fair_share=30)
     host.tick()
     assert host.knock(tenant="small")
-
-
-@known("costs are learnt too slowly for an engine that is far faster than any GPU")
-def test_an_engine_that_takes_no_time_soon_gets_long_prompts_whole():
-    server = Server(engine="lane", prefill_tokens_per_s=1e9, decode_ms_per_token=0.001)
-    for n in range(10):
-        warms = server.warms
-        server.answer(str(n), chat((n, 250_000)))
-    assert server.warms == warms
 
 
 @known("the slots that it would need are kept for others, who may call at any moment")

@@ -68,7 +68,8 @@ class Responses(BlockWriter):
         if self._notes.get("prewarms") or not self._notes.get("compacts"):
             return super().for_client(answer)
         summary = text_of(answer.message.get("content") or "").strip()
-        if not summary or answer.finish_reason in _CUT:  # The client would drop its chat for it.
+        is_other = answer.message.get("tool_calls") or answer.message.get("refusal")
+        if not summary or is_other or answer.finish_reason in _CUT:  # It would replace the chat.
             return Failed(answer.id, "NoSummary", "the model wrote no whole summary of the chat")
         return replace(answer, message={"role": "assistant", SUMMARY: summary})
 
