@@ -32,6 +32,7 @@ if TYPE_CHECKING:
     )
     from stoker.workflow.app import App
     from stoker.workflow.chats import Chat, Model
+    from stoker.workflow.checkpoints import Checkpoint
     from stoker.workflow.failures import CallFailed, Fail
     from stoker.workflow.handles import Agent, Tool
     from stoker.workflow.keeping import Directory, directory
@@ -59,13 +60,13 @@ if TYPE_CHECKING:
 __version__ = "0.5.0"
 
 __all__ = [
-    "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
-    "ConfigError", "Confinement", "Conflict", "Directory", "Event", "Fail", "Forbidden", "Future",
-    "Gone", "Info", "Message", "Model", "NotFound", "Output", "OverBudget", "Prompt", "Provisional",
-    "Question", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step",
-    "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "Workspace",
-    "ask_user", "directory", "emit", "info", "label", "now", "partial_reply", "random", "receive",
-    "restart", "show", "step", "uuid",
+    "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Checkpoint",
+    "Client", "ConfigError", "Confinement", "Conflict", "Directory", "Event", "Fail", "Forbidden",
+    "Future", "Gone", "Info", "Message", "Model", "NotFound", "Output", "OverBudget", "Prompt",
+    "Provisional", "Question", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed",
+    "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable",
+    "Workspace", "ask_user", "directory", "emit", "info", "label", "now", "partial_reply", "random",
+    "receive", "restart", "show", "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
@@ -76,6 +77,7 @@ _HOMES = {
     "OverBudget TooLarge Unauthorized Unavailable",
     "workflow.app": "App",
     "workflow.chats": "Chat Model",
+    "workflow.checkpoints": "Checkpoint",
     "workflow.failures": "CallFailed Fail",
     "workflow.replay.futures": "Future",
     "workflow.handles": "Agent Tool",

@@ -20,6 +20,8 @@ DIRECTORY_BYTES_MAX, DIRECTORY_FILES_MAX = 16 << 30, 500_000
 """The most that a class may allow its durable directory, and the most files and folders in one."""
 SESSION_BLOBS_MAX = 4096
 """Of all a session's durable directories. Its row lists them."""
+CHECKPOINTS_MAX = 1000
+"""That one session keeps at a time."""
 FRAME_BYTES_MAX = 64 * MIB
 PENDING_CALLS_MAX = 10_000
 """Unsettled calls of one agent."""

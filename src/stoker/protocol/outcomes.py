@@ -93,6 +93,8 @@ class Holds(Struct, array_like=True, gc=False, frozen=True):
     """The blobs that the call has written, named without their shard."""
     blobs: int = 0
     """How many the layers have in all."""
+    checkpoint: str = ""
+    """The host's to write: the name under which the session keeps these files from now on."""
 
 
 class Saved(Struct, array_like=True, gc=False, frozen=True, tag=30):

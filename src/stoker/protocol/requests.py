@@ -351,7 +351,7 @@ class Span(Struct, array_like=True, gc=False):
     agent: str
     index: int
     kind: str
-    """`model`, `tool`, `method`, `agent`, `sleep`, `receive`, `emit` or `question`."""
+    """`model`, `tool`, `method`, `agent`, `sleep`, `receive`, `emit`, `question` or `drop`."""
     name: str
     after: tuple[int, ...]
     """Its dependencies, and the call whose outcome led the agent to make it."""

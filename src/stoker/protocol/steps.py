@@ -49,6 +49,8 @@ class Target(Wire):
     """Empty: no call has committed, so construct the object afresh."""
     state: bytes | None = None
     """Left out when the sandbox should still hold `state_version`. It may ask."""
+    files: str = ""
+    """For a rewind: the manifest whose files take the place of the object's own."""
 
 
 class Invoke(Wire):

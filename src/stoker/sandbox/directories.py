@@ -111,7 +111,8 @@ class Directories:
     def begin(self, job: SandboxJob) -> None:
         if (target := job.invoke.target) is None or not (keeping := self._runner.keeping(job)):
             return self._runner.begin(job)
-        job.keeps, root = keeping.failures, manifest_in(target.state_version)
+        # A rewind that does not count is undone, since no later call could go on from it.
+        job.keeps, root = keeping.failures and not target.files, manifest_in(target.state_version)
         if keeping.directory is None:
             return self._runner.begin(job)
         run = job.run
@@ -231,9 +232,7 @@ class Directories:
                 return self._finish(held, job, self._displaced(job))
         else:
             try:
-                await held.files.prepare(job.newer_files or root)
-                if job.newer_files:  # No host knows of their blobs, so no result may need them.
-                    await held.files.rebase(root)
+                await _put_back(held.files, job, root)
             except Exception as error:
                 await held.files.remove()
                 return self._finish(held, job, self._cannot_prepare(job, error))
@@ -345,6 +344,15 @@ class Directories:
         _keep_for(held, UNSAVED_IDLE_S if job.leaves_unsaved(result) else TIGHT_IDLE_S)
         result.timing.recompute_s += job.copied_s
         self._ended(job, result)
+
+
+async def _put_back(files: DurableDirectory, job: SandboxJob, root: str) -> None:
+    assert job.invoke.target is not None
+    if checkpoint := job.invoke.target.files:
+        return await files.rewind(root, checkpoint)
+    await files.prepare(job.newer_files or root)
+    if job.newer_files:  # No host knows of their blobs, so no result may need them.
+        await files.rebase(root)
 
 
 def _keep_for(held: _Held, seconds: float) -> None:

@@ -431,7 +431,8 @@ class SandboxState:
             return
         target = _target(job)
         kept, held.kept = held.kept, None
-        if held.app_version != job.invoke.version:  # Its old class would serve the new methods.
+        # Its old class would serve the new methods, or its programs write into a rewind's files.
+        if held.app_version != job.invoke.version or target.files:
             kept, held.version, held.app_version = None, "", job.invoke.version
         if kept and _goes_on_from(kept, target):
             job.prepare = Prepare.REUSE

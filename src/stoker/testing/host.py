@@ -20,6 +20,7 @@ from typing import Any
 
 import msgspec
 
+from stoker.errors import NotFound
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import (
     CANCEL_INDEX,
@@ -55,6 +56,7 @@ from stoker.workflow.calls import (
     RunStart,
     slow_replay,
 )
+from stoker.workflow.checkpoints import Checkpoint, checkpoint_in, is_rewind
 from stoker.workflow.decisions import add_decision
 from stoker.workflow.objects.guard import stepwise
 from stoker.workflow.objects.lifecycle import forget_classes
@@ -203,7 +205,10 @@ class RehearsedAgent:
         elif call.kind is not CallKind.RECEIVE:
             # The step outlives the run that made it.
             lasting = msgspec.structs.replace(call, chat=copy(call.chat), object=copy(call.object))
-            self.tasks[call.index] = host.spawn(self._perform(lasting, key))
+            self.tasks[call.index] = task = host.spawn(self._perform(lasting, key))
+            if is_rewind(call):
+                host.rewinds[task] = checkpoint_in(call)
+                task.add_done_callback(host.rewinds.pop)
         if call.kind in (CallKind.AGENT, CallKind.MODEL, CallKind.TOOL, CallKind.METHOD):
             host.calls.append(call.name)
 
@@ -327,6 +332,7 @@ class RehearsalHost:
         """The number of each open one's event, by its agent and its call's index."""
         self.saved: dict[str | None, Result] = {}
         self.turns: defaultdict[str | None, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.rewinds: dict[asyncio.Task[None], Checkpoint] = {}
         self.changed = asyncio.Event()
         self.error: BaseException | None = None
         self.queued = 0
@@ -384,6 +390,8 @@ class RehearsalHost:
         if call.kind is CallKind.SLEEP:
             await asyncio.sleep(call.at - self.wall())
             return Result(OutcomeStatus.OK, b"null", Timing())
+        if call.kind is CallKind.DROP:
+            return await self._drop(checkpoint_in(call))
         for attempt in range(1, call.retries + 2):
             began = self._loop.time()
             _BLOCKED_S.set(blocked_s := list[float]())
@@ -397,6 +405,15 @@ class RehearsalHost:
             if result.retry is Retry.NEVER:
                 break
         return result
+
+    async def _drop(self, checkpoint: Checkpoint) -> Result:
+        while users := [task for task, wanted in self.rewinds.items() if wanted == checkpoint]:
+            await asyncio.wait(users)
+        try:
+            self.objects.drop(checkpoint)
+        except NotFound as error:
+            return result_of(error)
+        return Result(OutcomeStatus.OK, b"null", Timing())
 
     async def _attempt(self, call: Call, key: str, attempt: int) -> Result:
         if call.chat is not None:

@@ -17,16 +17,26 @@ import psutil
 
 from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix
-from stoker.errors import BadRequest
+from stoker.errors import BadRequest, NotFound, TooLarge
+from stoker.limits import CHECKPOINTS_MAX
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.testing.clock import living_children
 from stoker.testing.isolation import Isolation
 from stoker.workflow import keeping
 from stoker.workflow.calls import Call
+from stoker.workflow.checkpoints import (
+    Checkpoint,
+    checkpoint_in,
+    is_checkpoint,
+    is_rewind,
+    why_unusable,
+)
 from stoker.workflow.tooling import Routine, Step
 from stoker.workspace.directory import DurableDirectory, on_the_spot
 from stoker.workspace.folders import path_for, sweep
 
+SESSION = "rehearsal"
+"""The id of every rehearsed session."""
 _MARK = "STOKER_REHEARSED"
 
 
@@ -74,17 +84,34 @@ def _mark_programs() -> None:
     subprocess.Popen.__init__ = marked  # type: ignore[method-assign, assignment]
 
 
+def _refuse_if_unusable(checkpoint: Checkpoint, is_kept: bool) -> None:
+    if why := why_unusable(checkpoint, SESSION, is_kept):
+        raise NotFound(why)
+
+
 class Objects:
     def __init__(self, crash: bool, isolation: Isolation) -> None:
         """With `crash`, an object's sandbox is lost after each call that succeeds."""
         self._crash, self._isolation = crash, isolation
         self._objects: dict[str, _RehearsedObject] = {}
         self._blobs, self._layers = MemoryBlobs(), count()
+        self._checkpoints: dict[str, str] = {}
+        """The manifest of each, by its name."""
+
+    def drop(self, checkpoint: Checkpoint) -> None:
+        _refuse_if_unusable(checkpoint, is_kept=True)
+        self._checkpoints.pop(checkpoint.name, None)
 
     async def call(self, routine: Routine, call: Call, step: Step) -> Result:
         assert call.object is not None and step.object is not None
         kept, root = routine.keeping or keeping.Keeping(), manifest_in(call.object.state_version)
-        own = self._objects.setdefault(step.object, _RehearsedObject())
+        own, rewinds_to = self._objects.setdefault(step.object, _RehearsedObject()), ""
+        if is_rewind(call):
+            wanted = checkpoint_in(call)
+            _refuse_if_unusable(wanted, wanted.name in self._checkpoints)
+            own.held, rewinds_to = None, self._checkpoints[wanted.name]
+        elif is_checkpoint(call) and len(self._checkpoints) >= CHECKPOINTS_MAX:
+            raise TooLarge(f"a session may keep {CHECKPOINTS_MAX:,} checkpoints: drop some")
         if kept.directory and not own.files:
             sweep(base := tempfile.gettempdir())
             own.files = DurableDirectory(
@@ -102,7 +129,9 @@ class Objects:
                 stack.callback(lambda: None if own.held else own.kill_programs())
             if own.files:
                 stack.callback(keeping.CURRENT.reset, keeping.CURRENT.set(own.files.path))
-                if not (held and own.files.resume(root)):
+                if rewinds_to:
+                    await own.files.rewind(root, rewinds_to)
+                elif not (held and own.files.resume(root)):
                     held = None
                     await own.files.prepare(root)
             held = held or await routine.open(call.object.init_args, call.object.state, bool(root))
@@ -124,6 +153,8 @@ class Objects:
             if own.files:
                 pids = [os.getpid(), *(program.pid for program in own.programs())]
                 await own.files.save(result, layer_prefix("", 0, next(self._layers)), lambda: pids)
+            if is_checkpoint(call):
+                self._checkpoints[checkpoint_in(call).name] = manifest_in(result.state_version)
             own.held = None if self._crash else held
             own.versions += (result.state_version,)
         if own.files and self._crash:

@@ -11,6 +11,7 @@ import msgspec
 from stoker.errors import Conflict
 from stoker.protocol.outcomes import Failure, OutcomeStatus, Result, Timing
 from stoker.testing.host import EPOCH, RehearsalHost, RehearsedAgent
+from stoker.testing.objects import SESSION
 from stoker.testing.runner import RehearsalRunner
 from stoker.testing.scripts import ModelRequest, Script, ScriptedModels
 from stoker.workflow.app import App
@@ -54,7 +55,7 @@ class Rehearsal:
         self._host = RehearsalHost(
             self._runner.loop, app, self._models, tools or {}, crash, may_remember
         )
-        start = RunStart("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
+        start = RunStart(SESSION, SESSION, tenant, "0", name, data, EPOCH)
         self._root = RehearsedAgent(self._host, start, lambda _: None)
         with self._runner.entered():
             self._host.soon(self._root.begin)

@@ -42,6 +42,8 @@ class CallKind(StrEnum):
     RECEIVE = "receive"
     EMIT = "emit"
     QUESTION = "question"
+    DROP = "drop"
+    """It gives up a checkpoint."""
 
 
 FROM_THE_USER = CallKind.RECEIVE, CallKind.QUESTION

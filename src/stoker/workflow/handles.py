@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import inspect
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import update_wrapper
 from types import NoneType
@@ -19,12 +19,13 @@ from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
 from stoker.workflow.calls import Call, CallKind, Parked, strayed
+from stoker.workflow.checkpoints import Checkpoint, new_checkpoint
 from stoker.workflow.encoding.codecs import codec_for
 from stoker.workflow.encoding.holes import FutureJson, chats_among, fill
 from stoker.workflow.encoding.purposes import PURPOSE, Purpose, encoding_for
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
-from stoker.workflow.keeping import SAVE
+from stoker.workflow.keeping import CHECKPOINT, REWIND, SAVE
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
@@ -320,11 +321,14 @@ class StatefulObject(Owned):
             call = Call(-1, CallKind.METHOD, name, args, 0, 0.0, object=self._state)
             self._built = run.pending.submit(_Construction(call, holes, None))
 
-    def __getattr__(self, name: str) -> BoundTool[Any]:
+    def __getattr__(self, name: str) -> Callable[..., Future[Any]]:
         if name not in self._methods:
+            if name in ("checkpoint", "rewind") and REWIND in self._methods:
+                return self._start_checkpoint if name == "checkpoint" else self._start_rewind
+            public = ", ".join(each for each in self._methods if each[0] != "_")
             raise AttributeError(
                 f"an agent can only call the public methods of {self._name} "
-                f"({', '.join(self._methods)}), and {name!r} is not one. A property, or a static "
+                f"({public}), and {name!r} is not one. A property, or a static "
                 "or cached method, is for the object's own use: call it from a plain method"
             )
         method = self._methods[name]
@@ -340,6 +344,12 @@ class StatefulObject(Owned):
     def _start_save(self) -> None:
         saved = self._methods[SAVE]._start((), {}, Limits(), self)
         saved.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+    def _start_checkpoint(self) -> Future[Checkpoint]:
+        return self._methods[CHECKPOINT]._start((new_checkpoint(),), {}, Limits(), self)
+
+    def _start_rewind(self, checkpoint: Checkpoint | Future[Checkpoint]) -> Future[None]:
+        return self._methods[REWIND]._start((checkpoint,), {}, Limits(), self)
 
     def _as_argument(self) -> NoReturn:
         raise TypeError(
@@ -390,6 +400,21 @@ class _ObjectParameter(NamedTuple):
         return held
 
 
+def _fork(cls: Any, checkpoint: Checkpoint, /, *args: Any, **kwargs: Any) -> Awaitable[Any]:
+    """A new object whose first call is a rewind. That starts at once, so no later drop is first."""
+    current(f"{cls.__name__}.fork()")
+    made = cls(*args, **kwargs)
+    if REWIND not in made._methods:
+        raise ConfigError(f"{cls.__name__} has no directory, so it cannot be forked")
+    rewound = made._start_rewind(checkpoint)
+
+    async def ready() -> StatefulObject:
+        await rewound
+        return made  # type: ignore[no-any-return]
+
+    return ready()
+
+
 def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]]) -> None:
     """Inside an agent, `cls(...)` now gives a `StatefulObject`. Elsewhere it is as it was."""
     own = cls.__new__
@@ -405,4 +430,6 @@ def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]
         return StatefulObject(run, cls.__name__, methods, data, holes)
 
     cls.__new__ = staticmethod(new)
+    if REWIND in methods and not hasattr(cls, "fork"):
+        cls.fork = classmethod(_fork)
     setattr(cls, OWN_CODEC, _ObjectParameter(cls.__name__, methods))

@@ -136,6 +136,12 @@ class DurableDirectory:
             await self._offload(self._finish, unpacker)
         self._sound = True
 
+    async def rewind(self, old_root: str, root: str) -> None:
+        """As `prepare`, for files that were of `old_root`. It touches only what differs."""
+        if old_root and self.resume(old_root):
+            await self.rebase(root)
+        await self.prepare(root)
+
     async def rebase(self, root: str) -> None:
         """After `prepare`: keep the files, but save their changes against this other manifest."""
         stacks = self._stack, await self._load(root)
@@ -236,10 +242,16 @@ class DurableDirectory:
     async def _load(self, root: str) -> list[Layer]:
         if not root:
             return []
-        top = await self._offload(Layer.read, root, *await self._get([root]))
-        names = top.manifest.below
-        below = zip(names, await self._get(names) if names else (), strict=True)
-        return [*[await self._offload(Layer.read, *each) for each in below], top]
+        known = {layer.name: layer for layer in self._stack}
+
+        async def read(names: list[str]) -> list[Layer]:
+            if lacking := [name for name in names if name not in known]:
+                for name, blob in zip(lacking, await self._get(lacking), strict=True):
+                    known[name] = await self._offload(Layer.read, name, blob)
+            return [known[name] for name in names]
+
+        (top,) = await read([root])
+        return [*await read(top.manifest.below), top]
 
     async def _fill(self, unpacker: Unpacker) -> None:
         turn = asyncio.Lock()

@@ -8,9 +8,10 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, ClassVar
+from typing import TYPE_CHECKING, Any, ClassVar, Self
 
 from stoker.errors import BadRequest, TooLarge
+from stoker.workflow.checkpoints import Checkpoint
 from stoker.workflow.keeping import Directory, directory
 from stoker.workflow.tooling import step
 from stoker.workspace.confinement import TEXT_BYTES_MAX, Confinement
@@ -83,6 +84,13 @@ class Workspace:
                 await self.write(path, _replace_once(path, text, old, new))
             finally:
                 _EDIT_TURN.reset(token)
+
+    if TYPE_CHECKING:  # Every class with a directory has these, for agents to call.
+
+        async def checkpoint(self) -> Checkpoint: ...
+        async def rewind(self, checkpoint: Checkpoint) -> None: ...
+        @classmethod
+        async def fork(cls, checkpoint: Checkpoint, /, *args: Any, **kwargs: Any) -> Self: ...
 
     def snapshot(self) -> dict[str, Any]:
         return {name: value for name, value in vars(self).items() if name not in ("_jail", "_turn")}

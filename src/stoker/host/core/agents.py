@@ -5,7 +5,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from stoker.host.core import excerpts, homes, upgrades
+from stoker.host.core import checkpoints, excerpts, homes, upgrades
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import CallHandler
 from stoker.host.core.effects import Outbox, notify
@@ -354,8 +354,10 @@ class Agents:
             entry.value = bytes(entry.value)  # After a replay it points into the earlier chat.
             agent.results.append(entry)
             del agent.results[: -excerpts.ENTRIES_MAX]
-        item = call.object
-        if item is not None and entry.state_version and item.state_version == entry.state_version:
+        if (item := call.object) is None:
+            return
+        checkpoints.retry_drops(self._state, agent.session, tree)
+        if entry.state_version and item.state_version == entry.state_version:
             if (earlier := agent.states[item.number]) is not None:
                 agent.session.history.drop_state(earlier)
             agent.states[item.number] = entry

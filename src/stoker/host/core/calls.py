@@ -10,6 +10,7 @@ from collections import Counter, OrderedDict, deque
 from math import inf
 
 from stoker.config import SANDBOX_POOL
+from stoker.host.core import checkpoints
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
@@ -26,10 +27,18 @@ from stoker.host.core.state import (
     StepState,
 )
 from stoker.host.core.turns import Turns
-from stoker.host.storage.records import ROOT, Delivered, EventEmitted, QuestionAnswered, Ticked
+from stoker.host.storage.records import (
+    ROOT,
+    Delivered,
+    EventEmitted,
+    Kept,
+    QuestionAnswered,
+    Ticked,
+)
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import OutcomeStatus, failed
 from stoker.workflow.calls import FROM_THE_USER, Call, CallKind
+from stoker.workflow.checkpoints import checkpoint_in, why_unusable
 from stoker.workflow.encoding.outlines import ask_the_same
 
 STEPS_BEYOND_SLOTS = 32
@@ -104,9 +113,24 @@ class CallHandler:
             delay_s = max(future.call.at - self._proposals.wall(future.owner.session), 0)
             self._set_timer(future, state.now + delay_s)
             tree.sleeps[future] = None
+        elif kind is CallKind.DROP:
+            self._drop(tree, future)
         else:
             tree.receivers.append(future)
             self.hand_out_messages(future.owner.session, tree)
+
+    def _drop(self, tree: AgentTree, future: FutureState) -> None:
+        """Its entry may not commit with its record, so a drop of what is gone must succeed."""
+        session, name = future.owner.session, (given := checkpoint_in(future.call)).name
+        if why := why_unusable(given, session.name, is_kept=True):
+            self._proposals.settle(future, OutcomeStatus.FAILED, failed("NotFound", why).value)
+        elif checkpoints.is_in_use(tree, name):
+            tree.drops[future] = None
+        else:
+            if name in (kept := session.history.kept) and name not in tree.dropped:
+                tree.dropped = frozenset((name, *filter(kept.__contains__, tree.dropped)))
+                self._proposals.propose(session, Kept(name))
+            self._proposals.settle(future, OutcomeStatus.OK, b"null")
 
     def hand_out_messages(self, session: SessionState, tree: AgentTree) -> None:
         while tree.receivers and session.unclaimed_messages:
@@ -192,8 +216,9 @@ class CallHandler:
 
     def must_pause(self, session: SessionState, tree: AgentTree, call: Call) -> bool:
         """Events and receives keep their order, so one also waits behind another of its kind.
-        A gateway's session sleeps until it may forget its chats, which frees space."""
-        if call.kind is CallKind.SLEEP and session.is_gateway:
+        A gateway's session sleeps until it may forget its chats, which frees space, as a drop does.
+        """
+        if call.kind is CallKind.DROP or (call.kind is CallKind.SLEEP and session.is_gateway):
             return False
         order = _ORDERS.get(call.kind)
         if order and any(_ORDERS.get(each.call.kind) == order for each in tree.paused):

@@ -7,6 +7,7 @@ from math import inf
 from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL
+from stoker.host.core import checkpoints
 from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.elsewhere import awaits_longer, candidates, has_waited_out, patience_s
 from stoker.host.core.fleet import InstanceState, NodeState
@@ -194,7 +195,10 @@ class Dispatch:
 
     def route(self, step: StepState) -> None:
         if step.stateful:
-            move(self._state, step, UNBOUND)
+            if refusal := checkpoints.refusal_of(step):
+                self._proposals.resolve(step, refusal)
+            else:
+                move(self._state, step, UNBOUND)
             return
         if step.sends:
             step.home = self._home(step)
@@ -297,14 +301,15 @@ class Dispatch:
         call, history = step.future.call, step.session.history
         target = None
         if (item := call.object) is not None:
-            state = item.state if whole or item.fence != history.fence else None
+            files = checkpoints.files_for(step)
+            state = item.state if whole or files or item.fence != history.fence else None
             name = step.future.owner.key("@", item.number)
             order = call.index
             if call.lent is not None:
                 name = "{}/{}@{}".format(step.session.uid, *call.lent)
                 order += history.loan(call.lent).count << 32
             version = history.newest_version(item.state_version)
-            target = Target(name, history.fence, order, item.init_args, version, state)
+            target = Target(name, history.fence, order, item.init_args, version, state, files)
         return Invoke(
             call.name, call.args, history.opened.version, target, step.session.tenant,
             history.loop_rules, self._state.lineage,

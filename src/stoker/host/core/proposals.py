@@ -9,6 +9,7 @@ import logging
 
 from msgspec.structs import replace
 
+from stoker.host.core import checkpoints
 from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.lifecycle import move
 from stoker.host.core.state import (
@@ -185,9 +186,12 @@ class Proposals:
             return
         if self.refuse_if_full(future, result.size):
             return
-        if result.holds and result.holds.added and _blobs_with(step, result) > SESSION_BLOBS_MAX:
-            limit = f"{SESSION_BLOBS_MAX} blobs (SESSION_BLOBS_MAX)"
-            result = failed("TooLarge", f"a session's directories may take {limit}")
+        if result.holds:
+            if result.holds.added and _blobs_with(step, result) > SESSION_BLOBS_MAX:
+                limit = f"{SESSION_BLOBS_MAX} blobs (SESSION_BLOBS_MAX)"
+                result = failed("TooLarge", f"a session's files and checkpoints may take {limit}")
+            else:
+                result = checkpoints.with_its_name(step, result)
         step.result = result
         if future.call.keeps and result.status is OutcomeStatus.OK:
             note_saved(step)
@@ -242,15 +246,15 @@ def _may_use_reserve(call: Call) -> bool:
 
 
 def _blobs_with(step: StepState, result: Result) -> int:
-    """How many the session's directories would have with this result."""
+    """How many the session's directories and checkpoints would have with this result."""
     session, item = step.session, step.future.call.object
     assert session.tree is not None and item is not None and result.holds is not None
     newest = [entry for agent in session.tree.live.values() for entry in agent.states.values()]
     newest += (loan.saved for loans in session.history.loans.values() for loan in loans.values())
     others = (each for each in newest if each and each.state_version != item.state_version)
-    return result.holds.blobs + sum(
-        each.holds.blobs for each in others if each.holds and each.state
-    )
+    held = [result.holds, *(each.holds for each in others if each.holds and each.state)]
+    layers = [layer for holds in held for layer in holds.layers]
+    return sum(holds.blobs for holds in held) + checkpoints.blobs_only_kept(session, layers)
 
 
 def _entry(future: FutureState, status: OutcomeStatus, value: bytes, at: float) -> Entry:

@@ -3,7 +3,7 @@
 import logging
 from functools import partial
 
-from stoker.host.core import abandoning, unread, unsaved, upgrades
+from stoker.host.core import abandoning, checkpoints, unread, unsaved, upgrades
 from stoker.host.core.agents import Agents
 from stoker.host.core.backlog import Heard
 from stoker.host.core.bindings import Bindings
@@ -286,6 +286,7 @@ class SessionHandler:
             return self.advance(session)
         elif tree.waking and not (tree.starting or tree.unlaunched or tree.dormant):
             tree.waking, tree.heard = False, None
+            checkpoints.retry_drops(self._state, session, tree)
             self._loans.advance(session, tree)
             self._heed(session, tree)
             notify(self._outbox, session)

@@ -141,6 +141,10 @@ class AgentTree:
     questions: dict[tuple[str, int], FutureState] = field(default_factory=dict)
     """The open questions, by agent and index."""
     loans: dict[tuple[str, int], Borrowers] = field(default_factory=dict)
+    drops: dict[FutureState, None] = field(default_factory=dict)
+    """Calls that wait to drop a checkpoint which may be in use."""
+    dropped: frozenset[str] = frozenset()
+    """Among these are the names of all checkpoints whose drop is on its way to the ledger."""
     last_receive: int | None = None
     """The index of the latest call that was handed a message."""
     known: LooseEnds = NO_LOOSE_ENDS

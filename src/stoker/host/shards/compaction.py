@@ -108,7 +108,8 @@ class _Chunk:
 
 def _needed(records: list[Record], history: History) -> list[Record]:
     """All but the steps of ended agents. The record that ended one has committed, so it is in the
-    log or a chunk, and whoever reads it forgets that journal. A lent object's state outlives it."""
+    log or a chunk, and whoever reads it forgets that journal. A lent object's state outlives it,
+    and so does a checkpoint."""
     journals = history.journals
     return [
         record
@@ -116,7 +117,7 @@ def _needed(records: list[Record], history: History) -> list[Record]:
         if type(r := outline(record)) is not Entry
         or r.agent in journals
         or r.timing is None
-        or r.lent
+        or (r.state_version and (r.lent or (r.holds and r.holds.checkpoint)))
     ]
 
 

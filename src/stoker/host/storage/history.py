@@ -46,7 +46,7 @@ from stoker.host.storage.records import (
     Upgraded,
 )
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus, Saved
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus, Saved, manifest_in
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.calls import Call, RunStart
 from stoker.workflow.decisions import add_decision
@@ -402,7 +402,7 @@ class History(Struct):
     def apply(self, record: Record) -> Entry | None:
         """Add a committed record. Returns the journal entry that it makes, if any."""
         if type(record) is Entry:
-            return self._journal(record) if record.lent is None else self._save(record)
+            return self._save(record) if record.state_version else self._journal(record)
         match record:
             case EventEmitted(agent, index, fingerprint, at, value, schema):
                 self.events.append((at, value))
@@ -458,11 +458,8 @@ class History(Struct):
                     self._end_park(at)
                 self.halted, self.unrun, self.halted_code = reason, unrun, code
                 self.halted_with = record.held
-            case Kept(name, manifest):
-                self.size -= RECORD_BYTES * (self.kept.pop(name, None) is not None)
-                if manifest:
-                    self.kept[name] = record
-                    self.size += RECORD_BYTES
+            case Kept():
+                self._keep(record)
             case Rested():
                 self.at_rest = self.has_rested = True
             case Replayed(code, old_rested_at, is_accepted):
@@ -567,8 +564,18 @@ class History(Struct):
     def loan(self, object: tuple[str, int]) -> Loan:
         return self.loans.get(object[0], {}).get(object[1]) or Loan()
 
+    def _keep(self, kept: Kept) -> None:
+        self.size -= RECORD_BYTES * (self.kept.pop(kept.name, None) is not None)
+        if kept.manifest:
+            self.kept[kept.name] = kept
+            self.size += RECORD_BYTES
+
     def _save(self, entry: Entry) -> Entry:
-        assert entry.lent is not None
+        """The entry has an object's new state."""
+        if (holds := entry.holds) and holds.checkpoint:
+            self._keep(Kept(holds.checkpoint, manifest_in(entry.state_version), holds.layers))
+        if entry.lent is None:
+            return self._journal(entry)
         old, (maker, number) = self.loan(entry.lent), entry.lent
         self.loans[maker][number] = replace(old, saved=entry)
         self.size += weight(entry) - old.size

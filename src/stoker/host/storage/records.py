@@ -284,7 +284,7 @@ class Rested(_Record, tag=25):
 
 class Kept(_Record, tag=26):
     """From now on the session keeps these files under this name, whatever becomes of its agents.
-    With no manifest, it gives the name up."""
+    With no manifest, it gives the name up. An entry with `Holds.checkpoint` counts as one too."""
 
     name: str
     manifest: str = ""

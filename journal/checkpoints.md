@@ -1,0 +1,57 @@
+# Checkpoints, forks and rewinds
+
+## The problem
+
+A planner could not give each developer its own copy of a checkout without cloning it again, which took about 7 s and stored 60 MB for each. A turn could not be rewound, and a failed session's files were deleted. A directory is already a stack of layers that never change, so a copy needs only a second holder of those layers. The work is in who holds them, at every moment.
+
+## What was built
+
+**A checkpoint is a name in the session's history** (`History.kept`), with a manifest and the numbers of its layers. Compaction frees a layer only when no snapshot and no name needs it. The row lists the same blobs as before, so quotas, sweeps, backups, moves and deletion needed no code.
+
+**The value is a session's id and a name**, and says nothing of blobs. So a later release can let another session use it with no change to programs. The name is 96 bits from the agent's own generator of ids, which is seeded by the session's uid. A value from an expired session thus means nothing to a new one with that id. A name is used once, and its files never change.
+
+**A checkpoint is a call that does nothing, and its name rides in that call's entry** (`Holds.checkpoint`). So it takes its turn among the object's calls, includes what background programs have written, and commits with its layers.
+
+**A fork is a rewind of a new object.** The host sends the call with the checkpoint's manifest (`Target.files`). The sandbox ends the object's process, marks the paths of the layers that the two stacks do not share, and then runs the routine that undoes a failed call. So it writes only what differs.
+
+**A drop waits.** A rewind holds no layer until its entry has committed, which may be minutes after it was sent. So:
+
+1. The host puts a drop off while any agent has an open rewind to that name, and while agents are still replaying, since an earlier owner may have sent one.
+2. Once a drop is proposed, the host refuses new rewinds to that name.
+3. An agent's drop waits for its own rewinds that are queued behind another call, which the host has not heard of.
+
+## Options that lost
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| A `Kept` record beside the call's entry | A commit can end between two records. With the entry first, an agent has a value that names nothing. With the name first, it needs blobs that no record lists yet |
+| A field in every `Entry` | Each plain step would pay for it. `Holds` is only on objects' entries |
+| Let a drop go first, and fail the fork | The sandbox may find a blob missing first, which parks the session |
+| A record that pins the layers before a rewind is sent | One more commit for each, and pins to clean up after a cancel |
+| A drop as a step that the host answers | Waiting drops would fill a session's room for steps, ahead of the rewinds that they wait for |
+| Methods named `checkpoint` and `rewind` on `Workspace` | They would clash with released programs' own, and other classes with directories would lack them |
+
+## How it is checked
+
+The simulator's check of custody now reads each checkpoint from the log, and takes its blobs from the manifests themselves. Three sabotages are caught: compaction that ignores names, compaction that leaves out an ended agent's checkpoint, and a drop that does not wait, which parks the session. The second escaped at first. A small history is rewritten whole, so the test needed a large one before any record was left out.
+
+A fingerprint has room for only eight kinds of call, so a drop's has a method's kind.
+
+## Measured
+
+`benchmarks/checkpoints.py`, on 3,000 files of 60 MB, with three ledger members and everything on three cores of a busy machine. A checkpoint took 20 ms and a rewind of 21 changes 0.18 s, against a target of 0.1 s. One fork took 0.58 s and stored 188 bytes. Twelve at once took 13 s, against a target of 1 s.
+
+## What is left
+
+In order:
+
+1. **Faster forks.** Each is unpacked in full, by a thread of the sandbox's node.
+2. **Other sessions.** `refusal_of` in `host/core/checkpoints.py` refuses their values. There the host should ask the owner for the blobs' names, [link them](blob-links.md), and commit the links before it sends the rewind. `still_needed` must then read links' names. A rehearsal has one session, whose id is always the same.
+3. **Names that move**, such as a session's "main", which a template or a client could name. `Kept` with a manifest already sets a name, and nothing proposes one yet.
+4. **Reading from outside.** Until then a failed session's checkpoints are kept, but nothing can read them.
+5. A checkpoint whose call is cancelled as it commits is kept though no agent has its value. It costs one of the session's 1,000. A client should be able to list and drop names.
+6. Each fork counts for all its blobs against `SESSION_BLOBS_MAX`, so a session can have about 60 forks of 1 GB at once.
+7. The seeded trials of the whole system have no directories. Checkpoints were tested under kills, compaction and sweeps, and not under power cuts, an emptied member, a restore or a move between cells. The check of custody reads names only from a log that is in the ledger, and with blobs in memory.
+8. The coding example does not fork yet.

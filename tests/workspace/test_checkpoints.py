@@ -1,0 +1,56 @@
+"""A workspace's checkpoints on real processes, and what a rewind does to its disk."""
+
+import asyncio
+
+import stoker
+from stoker.cluster.configuration.layout import plan
+from stoker.cluster.machine.local import LocalCluster
+from stoker.config import ClusterConfig, InstanceConfig
+from stoker.testing import Rehearsal
+from tests.workspace import forks_app
+
+FILL = (
+    "mkdir -p src/deep empty __pycache__; head -c 3000000 /dev/urandom > src/big; echo 1 > src/one;"
+    "ln src/one twin; ln -s src/big link; echo x > src/deep/x; chmod 500 src/deep;"
+    "touch __pycache__/cached"
+)
+SPOIL = (
+    "echo 2 >> twin; chmod 700 src/deep; rm -r src/deep link; mkdir link; touch src/deep new;"
+    "rmdir empty; export LOST=1; (while :; do date >> noise; sleep 0.01; done &)"
+)
+
+
+async def test_real_workspaces_fork_rewind_and_survive_the_loss_of_everything(tmp_path):
+    base = ClusterConfig(app=forks_app.__file__, data=f"{tmp_path}/data", directories=str(tmp_path))
+    config = plan(base, [[InstanceConfig(name="box", slots=4)]], hosts=1, globals=1, ledgers=0)
+    async with LocalCluster(config) as cluster, stoker.AsyncClient(cluster.urls) as client:
+        session = await client.open("lead")
+
+        async def do(verb, given=""):
+            await session.send([verb, given])
+            return (await asyncio.wait_for(session.next_event(), 90)).value
+
+        await do("shell", FILL)
+        first, inode = await do("checkpoint"), await do("shell", "stat -c %i src/big")
+        await do("shell", SPOIL)
+        assert await do("forks", "3") == [first] * 3
+        assert await do("rewind") == first
+        assert await do("run", "stat -c %i src/big") == inode, "an unchanged file stays in place"
+        assert await do("run", "sleep 0.2; ls noise __pycache__ 2>/dev/null") == (
+            "__pycache__:\ncached\n"
+        )
+        assert "not run" in (await do("shell", "echo $LOST")).lower()
+        await do("restart")
+        for node in cluster.nodes:
+            cluster.kill(node)
+        cluster.start()
+        await cluster.wait_ready()
+        assert await do("forks", "2") == [first] * 2
+        assert await do("rewind") == first
+        assert await do("drop") == [first, "NotFound"]
+        assert "drop" in {future.kind for future in (await session.timeline()).turn.futures}
+
+
+def test_a_class_keeps_its_own_methods_of_those_names():
+    result = Rehearsal(forks_app.app, "with_its_own").result
+    assert result == ["its checkpoint", "its rewind", "its fork"]
