@@ -23,9 +23,21 @@ A host that is slow, or cannot serve, hands over at once, since its sessions gai
 | Send the heir a snapshot of the running agent | Coroutines cannot be copied |
 | Smaller rounds | One shard is the least, and one framework session can take seconds alone |
 
+## What it gained
+
+One of two hosts was drained, on real processes. The heir and its workers had one core, on a machine that others were using. A wait is the time from the end of an agent's step to the start of its next. Each figure is from one run.
+
+| Sessions | Longest wait, s: off | On | The drain, s: off | On | CPU of the heir's workers, s: off | On |
+|---|---|---|---|---|---|---|
+| 6 in the OpenAI Agents SDK, 150 rounds each | 12.6 | 1.5 | 1.0 | 18.8 | 12.7 | 17.1 |
+| 16 of 2 MB, each with five children | 1.5 | 0.40 | 2.8 | 2.7 | 1.1 | 1.1 |
+
+Every early run was used, no step ran twice, and every answer was right. The target of 0.3 s is missed. The framework's agents kept working during their early replays, so the heir had more to replay. I did not trace the waits that remain. Forty seeds of the simulated fault trials passed with it on, with 226 early runs.
+
 ## What is left
 
-- Measure it on real processes.
+- Measure it under `production-mixed`, and on more than two hosts.
+- An early run is not fed while it waits, so the longer a shard takes to prepare, the more is left for the takeover. A second pass before `prepared` should shorten that.
 - Run the fault tests on real processes with it on, which needs a key for it in scenarios. The simulator's executor has no workers, so its trials (`python -m tests.sim.campaign --early`) cover offers and early reads, and not the reuse of runs. `tests/execution/test_early_replays.py` covers that.
 - The takeover still reads and decodes each history again, and the core still takes one event for each entry. Both grow with the session.
 - A drain takes longer, since its replays now come first. SIGTERM allows 25 s, which is less than an offer's 60 s.
