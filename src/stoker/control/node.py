@@ -57,7 +57,7 @@ T = TypeVar("T")
 _TIMER_S = 0.001
 """Event loops round timers to this, so a nearer alarm would ring before its time."""
 REDRIVE_S = 2.0
-GATHER_S = 0.01
+GATHER_S = 0.005
 """After a stream's first piece, the pieces of all streams leave together, at most this often. Each
 write wakes a host, which costs more than the pieces do. See journal/gateway-direct-calls.md."""
 SURVEY_SLICE = 8

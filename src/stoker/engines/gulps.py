@@ -26,6 +26,8 @@ GROUPS = 3
 """One group of sessions is read at each tick, so a watched stream is read every 60 ms."""
 UNWATCHED_ROUNDS = 8
 """A stream that nobody watches is read once in so many rounds."""
+READS_AT_ONCE = 24
+"""In one turn of the loop. A call's start takes several turns, and must not wait a tick in each."""
 GATHERED_BYTES = 48 << 10
 _READ_BYTES = 64 << 10
 
@@ -42,13 +44,13 @@ class Stream(Protocol):
     def break_off(self, error: OSError) -> None: ...
 
 
-_Group = dict[Stream, tuple[int, Callable[[], bool]]]
-"""Each stream's descriptor, and whether it is watched."""
+_Source = tuple[int, Callable[[], bool]]
+"""A stream's descriptor, and whether it is watched."""
 
 
 class _Gulps:
     def __init__(self) -> None:
-        self.groups: list[_Group] = [{} for _ in range(GROUPS)]
+        self.groups: list[dict[Stream, _Source]] = [{} for _ in range(GROUPS)]
         self.is_ticking = False
         self._tick = int(time.time() / TICK_S)
 
@@ -61,11 +63,18 @@ class _Gulps:
         asyncio.get_running_loop().call_later((self._tick - ticks) * TICK_S, self._on_tick)
 
     def _on_tick(self) -> None:
+        self._read(list(self.groups[self._tick % GROUPS].items()))
+
+    def _read(self, streams: list[tuple[Stream, _Source]]) -> None:
         rounds, number = divmod(self._tick, GROUPS)
-        group, self.is_ticking = self.groups[number], any(self.groups)
-        if self.is_ticking:
+        group, streams, rest = self.groups[number], streams[:READS_AT_ONCE], streams[READS_AT_ONCE:]
+        if rest:
+            asyncio.get_running_loop().call_soon(self._read, rest)
+        elif any(self.groups):
             self.await_tick()
-        for stream, (descriptor, is_watched) in list(group.items()):
+        else:
+            self.is_ticking = False
+        for stream, (descriptor, is_watched) in streams:
             is_due = is_watched() or not (rounds + descriptor) % UNWATCHED_ROUNDS
             if not (is_due and stream in group):
                 continue
