@@ -16,7 +16,7 @@ A prototype with a switch for each change had reached about 20 µs a token, but 
 
 Unless they name `stoker bench production`, they are from a throw-away harness: a mock of vLLM 0.36 in C at 83 tokens a second for each stream, and a real cluster with TLS, 20 tenants' tokens, two hosts, three ledger members and one controller node. The cluster had three cores, and each viewer was at the host that did not own its session.
 
-**The machine was shared, with a load of 15 to 50 on its 32 virtual cores.** The same loop took up to 1.7 times as long from one minute to the next. Each figure is one run unless it says otherwise, so trust the ratios. No real engine was run.
+**The machine was shared, with a load of 15 to 50 on its 32 virtual cores.** The same loop took up to 1.8 times as long from one minute to the next. Each figure is one run unless it says otherwise, so trust the ratios. No real engine was run.
 
 ## Tools' schemas
 
@@ -103,11 +103,11 @@ With 200 sessions and 15,000 tokens a second, in cores. A round's delay is from 
 | An interval of 5 in place of gulps | 1.80 | 0.34 | 0.61 | 32 |
 | Everything, with one agent of four watched | 1.46 | 0.28 | 0.41 | 28 |
 
-The echo's gain is within the noise at this length of prompt. At this load a token costs 51 µs, because half of that is fixed: the ledger's reads, and a wake-up at each tick.
+The echo's gain is within the noise at this length of prompt. At this load a token costs 51 µs, and I estimate that half of that is fixed: the ledger's reads, and a wake-up at each tick.
 
 **Ticks of the wall clock.** A session's calls are read in the same tick on every controller, and pushed half a tick later. That cut the writes to viewers from 3,900 to 3,050 a second, and the hosts from 0.71 to 0.65 cores.
 
-**Slices.** With 480 sessions, a round's delay was 160 to 300 ms. I blamed the shared machine at first, and it was a part of it. But a tick read 170 sockets in one turn of the loop, and a new connection takes about eight turns. Near saturation each of those turns held a whole tick. Reading 24 sockets in a turn, and sending text every 5 ms, gave these figures. The machine was also quieter in the last run.
+**Slices.** With 480 sessions, a round's delay was 160 to 300 ms. I blamed the shared machine at first, and it was a part of it. But a tick read 170 sockets in one turn of the loop, and a new connection takes several turns. Near saturation each of those turns held a whole tick. Reading 24 sockets in a turn, and sending text every 5 ms, gave these figures. The machine was also quieter in the last run.
 
 | 480 sessions, about 42,000 tokens a second | cores of 3 | a round's delay, ms | a token's lag, ms |
 |---|---|---|---|
@@ -134,15 +134,16 @@ An event's `replaces` is worked out by its agent's own loop: the calls whose out
 
 A cancelled model call's entry already had a value, which was empty. It now holds the owner's copy of the text, so Stop needed no new record and no new rule. The future is cancelled at once, so `partial_reply` is a second wait, for that entry. Putting the text in the `CancelledError` would have made every cancellation wait for a commit.
 
+A Stop that reached a new owner before the viewer did kept nothing. To ask for the text as each step was adopted was not enough, since a replay can cancel a call at once, or find a tool's result waiting. So in a takeover, controllers send the text of their watched steps unasked, before their results.
+
 ## What stands in the way, and what is left
 
 One hop that only moves bytes costs about 3 µs a token. A lag of 100 ms allows about five tokens in a piece, and each piece needs a read from the engine and a TLS write to the viewer. In the profile of a controller at 39,000 tokens a second, the interpreter was 58%, the kernel 21% and msgspec 11%. A host's was 60% and 18%. No one function of Stoker's was over 17%, so what is left is some thirty Python calls for each piece, on cold data.
 
 In order:
 
-1. Measure `production` at full size on a quiet machine. The fixed costs that dominate here should then be under 1 µs a token.
-2. The gateway misses its aim of 0.7 times `smg`. Its ledger alone, for bills, is 14 µs a token at this size, and text was only about a fifth of its host's time. The rest is for each call.
+1. Measure `production` at full size on a quiet machine. The fixed costs that dominate here should then be about 1 µs a token.
+2. The gateway misses its aim of 0.7 times `smg`. Its ledger alone is 14 µs a token at this size, and text was only about a fifth of its host's time. The rest is for each call.
 3. Engines behind TLS are read token by token, which cost 0.46 cores more at 15,000 tokens a second even without TLS. Gulps there need another way to see a reply's end.
-4. Stop just after a takeover keeps only what the new owner has fetched by then.
-5. A tool's last output is lost if the tool ends while its session moves, and a tool that began unwatched shows nothing.
-6. A native parser could save about 2 µs a token.
+4. A tenant's first viewer at a host sees a reply of over 5 s only at its end, and nothing of a running tool. `tests/known` has both. Tools could always keep their output, at some cost to fleets that nobody watches.
+5. A native parser could save about 2 µs a token.

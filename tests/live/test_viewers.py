@@ -1,6 +1,7 @@
 """A viewer gets every word of an attempt once, whenever it comes and whatever fails."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import patch
 
 import pytest
@@ -143,7 +144,11 @@ async def test_every_word_comes_once_though_messages_are_lost_repeated_and_late(
     _, viewer = await watched(c, MIXED)
     c.weather.loss = c.weather.duplication = c.weather.reordering = 0.05
     c.weather.copying = True
-    await viewer.has_every_word_once()
+    await viewer.task
+    # Enough losses make a host send a call again. Only such a call may start over.
+    asked = Counter(reply_to(prompt) for prompt, _ in c.requests)
+    starts = Counter(viewer.texts[piece.future] for piece in viewer.pieces if not piece.offset)
+    assert sorted(viewer.texts.values()) == sorted(viewer.event.value) and starts <= asked
 
 
 @simulated(hosts=3)
@@ -223,3 +228,41 @@ async def test_a_reply_that_ends_just_as_its_shard_moves_is_shown_whole(c, fault
     else:
         c.kill("host-0")
     await viewer.has_every_word_once()
+
+
+@pytest.mark.parametrize("seed", range(3))
+@simulated(hosts=3)
+async def test_a_stop_that_reaches_a_new_owner_before_the_viewer_keeps_the_text(c, seed):
+    session = await c.user.open("stoppable", {"count": 200}, id=id_on(c, "host-0"))
+    viewer = Viewer(session)
+    await session.send(True)
+    await asyncio.sleep(2)
+    viewer.task.cancel()
+    c.kill("host-0")
+    await session.send(True)
+    assert (await session.next_event()).value[0].startswith(viewer.texts["0.1"])
+
+
+@simulated(hosts=3)
+async def test_a_tool_that_ends_in_a_takeover_is_shown_whole(c):
+    session = await c.user.open("builder", {"lines": 40}, id=id_on(c, "host-0"))
+    viewer = Viewer(session)
+    await session.send(True)
+    await asyncio.sleep(35 * WORD_S)
+    c.kill("host-0")
+    await viewer.task
+    assert viewer.texts["0.1"] == reply_to("line 40")
+
+
+@simulated(hosts=3)
+async def test_a_stop_keeps_the_text_though_its_host_dies_as_it_cancels(c):
+    session = await c.user.open("stoppable", {"count": 200}, id=id_on(c, "host-0"))
+    viewer = Viewer(session)
+    await session.send(True)
+    await asyncio.sleep(2)
+    c.hosts["host-0"]._rt._core._calls._withdraw = lambda *_: None
+    await session.send(True)
+    await asyncio.sleep(0.1)
+    c.kill("host-0")
+    await viewer.task
+    assert viewer.event.value[0]

@@ -23,7 +23,7 @@ from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
 from stoker.protocol.deltas import Delta
-from stoker.protocol.live import START, LiveText, after
+from stoker.protocol.live import START, LiveText, Position, after
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import COPY_ATTEMPT, Offer, OfferAnswer
 from stoker.protocol.outcomes import OK, Result, Suspicion
@@ -128,17 +128,11 @@ class Controller:
     def on_follow(self, follow: Follow) -> None:
         if (step := self._steps.get(follow.key)) is None:
             return
-        run, text = step.run, step.text or LiveText()
+        run = step.run
         if step.phase is RUNNING and step.chat and follow.may_repeat and not run.work.stream:
             self._outbox.append(StreamJob(run))
         run.watched = run.work.stream = True
-        position, deltas = text.read((follow.offset, follow.digest))
-        for delta in deltas or (None,):
-            is_oldest = position == text.start
-            self._show(
-                run, Tokens(run.key, step.attempt, position[0], delta, position[1], is_oldest)
-            )
-            position = after(position, delta or "")
+        self._show_from(step, (follow.offset, follow.digest))
 
     def on_advise(self, advise: Advise, now: float) -> None:
         if advise.prompt is None:
@@ -182,6 +176,12 @@ class Controller:
         if failures:
             return {shard: [k for k in keys if k not in failures] for shard, keys in held.items()}
         return held
+
+    def on_takeover(self, shards: Container[int]) -> None:
+        """A new owner may end a watched step as soon as it has replayed it, with no time to ask."""
+        for step in self.steps():
+            if step.text and step.run.watched and step.run.shard in shards:
+                self._show_from(step, START)
 
     def queued(self, held: dict[int, list[str]]) -> list[str]:
         """Of those that `on_sync` has listed."""
@@ -454,6 +454,14 @@ class Controller:
 
     def _tell(self, run: Run, message: Message) -> None:
         self._outbox.append(SendMessage(self._owners.addresses[run.shard], message))
+
+    def _show_from(self, step: HeldJob, position: Position) -> None:
+        text = step.text or LiveText()
+        position, deltas = text.read(position)
+        for delta in deltas or (None,):
+            (offset, digest), is_oldest = position, position == text.start
+            self._show(step.run, Tokens(step.key, step.attempt, offset, delta, digest, is_oldest))
+            position = after(position, delta or "")
 
     def _show(self, run: Run, tokens: Tokens) -> None:
         self._outbox.append(SendText(self._owners.addresses[run.shard], tokens))

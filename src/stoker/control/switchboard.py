@@ -156,6 +156,8 @@ class Switchboard:
             if epoch == known[shard] or self.admits(shard, epoch, sender)
         }
         self.owners.private_s.update({shard: now for shard in shards if shard < 0})
+        for controller in self.controllers.values() if sync.takeover is not None else ():
+            controller.on_takeover(shards)
         keys = {
             name: held
             for name, controller in self.controllers.items()

@@ -201,16 +201,14 @@ class CallHandler:
             self._proposals.offer(agent.session, record)
 
     def _withdraw(self, tree: AgentTree, future: FutureState) -> None:
-        shown = b""
         if future.step is not None:
             move(self._state, future.step, SETTLED)
-            shown = self.live.partial_reply(future.step)
         elif future.call.kind is CallKind.RECEIVE and future in tree.receivers:
             tree.receivers.remove(future)
         elif future.call.kind is CallKind.QUESTION:  # It must not be shown after its withdrawal.
             key = future.owner.start.agent, future.call.index
             tree.withheld = deque(each for each in tree.withheld if (each.agent, each.index) != key)
-        self._proposals.settle(future, OutcomeStatus.CANCELLED, shown)
+        self._proposals.settle(future, OutcomeStatus.CANCELLED, self.live.partial_reply(future))
 
     # Holding calls back
 

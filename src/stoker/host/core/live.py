@@ -14,7 +14,7 @@ from math import inf
 from msgspec import json
 
 from stoker.host.core.effects import Outbox, SendToNode, TextStirred
-from stoker.host.core.state import SENT, HostState, SessionState, ShardState, StepState
+from stoker.host.core.state import SENT, FutureState, HostState, SessionState, ShardState, StepState
 from stoker.host.storage.history import History
 from stoker.limits import SESSION_BYTES_MAX
 from stoker.protocol.deltas import Reasoning, ToolDelta, text_in
@@ -72,8 +72,12 @@ class Audience:
     """For how long each choice holds."""
     calls: dict[str, LiveCall] = field(default_factory=dict)
     ended: deque[LiveCall] = field(default_factory=deque)
+    early: dict[str, tuple[int, LiveText]] = field(default_factory=dict)
+    """The attempts and texts of the calls that have yet to be replayed here, by future."""
     inherited: dict[str, bytes] = field(default_factory=dict)
     """The replies that the last owner committed just before it stopped, by future."""
+    taken_over_s: float = 0.0
+    """When either of those two was last added to."""
     expires_s: float = 0.0
 
     def wants(self, name: str, now: float) -> bool:
@@ -157,6 +161,18 @@ class LiveTexts:
             self._asked_s.pop(call, None)
         self._stir(audience)
 
+    def on_early(self, tokens: Tokens) -> None:
+        """After a takeover, a watched step's text comes before its agent has been replayed."""
+        uid, _, future = tokens.key.partition("/")
+        position = tokens.offset, tokens.digest
+        if tokens.is_oldest:
+            self.on_viewer(uid, "", (future.rpartition(".")[0],), 0)
+            self.audiences[uid].early[future] = tokens.attempt, LiveText(position)
+            self.audiences[uid].taken_over_s = self._state.now
+        audience = self.audiences.get(uid)
+        if audience and (early := audience.early.get(future)) and early[0] == tokens.attempt:
+            early[1].merge(position, tokens.text or "")
+
     def on_over(self, step: StepState, committed: bool) -> None:
         """Its outcome has committed, or else its session is leaving this host."""
         session, result = step.session, step.result
@@ -194,21 +210,24 @@ class LiveTexts:
                     replies[f"{path}.{entry.index}"] = bytes(entry.value)
         if replies:
             self._keep(audience := self._audience(history.opened.uid), None)
-            audience.inherited = replies
+            audience.inherited, audience.taken_over_s = replies, self._state.now
 
     def on_ending(self, session: SessionState) -> None:
         """An agent's journal is about to go, and with it a later owner's copy of its replies."""
         if self.audiences.get(session.uid) in self.stirred:
             self._outbox.append(TextStirred(is_urgent=True))
 
-    def partial_reply(self, step: StepState) -> bytes:
+    def partial_reply(self, future: FutureState) -> bytes:
         """What viewers have been shown of a model's reply, as a message, if it can be stored."""
-        session = step.session
+        session = future.owner.session
         audience = self.audiences.get(session.uid)
-        call = audience.calls.get(_future_of(step)) if audience else None
-        if not (call and call.text and step.chat) or session.is_gateway:
+        if audience is None or future.call.chat is None or session.is_gateway:
             return b""
-        parts = [part for part in call.text.parts() if not isinstance(part, ToolDelta)]
+        id = f"{future.owner.start.agent}.{future.call.index}"
+        call, early = audience.calls.get(id), audience.early.pop(id, (0, None))
+        if (text := call.text if call else early[1]) is None:
+            return b""
+        parts = [part for part in text.parts() if not isinstance(part, ToolDelta)]
         said = {it.field if isinstance(it, Reasoning) else "content": text_in(it) for it in parts}
         size = len(message := json.encode(said))
         has_room = self._state.may_store(session, size) and not session.exceeds(
@@ -224,6 +243,9 @@ class LiveTexts:
             _, audience, ended = expiries.popleft()
             if ended is not None:
                 audience.ended.popleft()
+            if now >= audience.taken_over_s + ENDED_S:
+                audience.early.clear()
+                audience.inherited.clear()
             is_idle = not (audience.viewers or audience.calls or audience.ended)
             if audience.expires_s <= now and is_idle:
                 self.audiences.pop(audience.uid, None)
@@ -252,9 +274,11 @@ class LiveTexts:
         if (call := audience.calls.get(_future_of(step))) and call.step is step:
             return call
         call, now = _new_call(step), self._state.now
-        if not any(audience.wants(name, now) for name in (EVERY_AGENT, call.agent, call.label)):
+        names = EVERY_AGENT, call.agent, call.label
+        if call.future not in audience.early and not any(audience.wants(it, now) for it in names):
             return None
         call.step, audience.calls[call.future] = step, call
+        call.attempt, call.text = audience.early.pop(call.future, (0, None))
         return call
 
     def _ask(self, call: LiveCall) -> None:

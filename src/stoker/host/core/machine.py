@@ -302,8 +302,8 @@ class HostCore:
     def _on_texts(self, texts: Texts) -> None:
         for tokens in texts.pieces:
             if (step := self._dispatch.streaming(tokens)) is None:
-                continue
-            if (caller := step.session.caller) is None:
+                self.live.on_early(tokens)
+            elif (caller := step.session.caller) is None:
                 self._guard(step.session, self.live.on_tokens, step, tokens)
             else:
                 self.outbox.append(Show(caller, tokens))
