@@ -29,7 +29,7 @@ A call's options and tools are encoded once, in `workflow/model_options.py`. Sto
 | The same, with their schemas as dicts | 221 | 41 |
 | The same, with no tools | 22 | 21 |
 
-The last three rows are from `benchmarks/replay.py`. The bytes and fingerprints are unchanged. An MCP tool still copies its schema at each call.
+The last three rows are from `benchmarks/replay.py`. The bytes and fingerprints are unchanged.
 
 ## The design
 
@@ -73,7 +73,7 @@ I first repeated requests of up to 30 s. An independent test then showed that lo
 
 ## The engine's side
 
-**vLLM's `stream_interval` is not used.** It was the prototype's first choice. But vLLM's own reports show parsers that lose or cut a tool's arguments when tokens come together (vllm-project/vllm 31501, 48347 and 55082). The tokens would all be listed, so Stoker's proof would pass. It also gained Stoker nothing over gulps, as the table shows, though it halves the mock's own CPU.
+**vLLM's `stream_interval` is not used.** It was the prototype's first choice. But vLLM's own reports show parsers that lose or cut a tool's arguments when tokens come together (vllm-project/vllm 31501, 48347 and 55082). The tokens would all be listed, so Stoker's proof would pass. It also gained Stoker nothing over gulps, as the table shows, though it halves the mock's own CPU. `experiments/stream_interval.patch` is what was run.
 
 **Gulps** read each socket every 60 ms. The prototype's gulps delayed each reply's end by about 30 ms. These ask for `Connection: close` and set `SO_RCVLOWAT`, so the kernel is silent about tokens and reports the end at once. That costs a connection for each call, about 3% of a controller's time. Over TLS it would cost a handshake, so those streams are read token by token.
 

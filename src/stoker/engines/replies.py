@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from stoker import limits
 from stoker.control.executors import Completion
+from stoker.engines.bodies import ABSENT, ReplyBody, ReplyChoice, decode_halves, decode_reply
 from stoker.engines.deltas import Fields, join_fields, join_text, says_something
 from stoker.engines.endings import (
     CONTENT_FILTER,
@@ -53,87 +54,11 @@ _VLLM = "vllm-"
 _OVERSHOOT_TOKENS = 8
 """A server that makes several tokens in a step may pass its limit by a few."""
 
-_ABSENT = ()
-"""No JSON is read as this, so it tells a missing field from `null`."""
 _NOTHING: tuple[object, ...] = (None, "", [], {})
 _NOT_KEPT = frozenset({"role", "index", "token_id", "tool_calls", "function_call"})
-_WRAPPED = ("native_finish_reason", "stop_reason", "matched_stop", "token_ids")
 _SOURCES = ("role", "annotations", "citations")
 _KEPT_EMPTY = ("reasoning_content", "")
 """DeepSeek refuses a tool call that comes back without this field, even an empty one."""
-
-
-class _Choice(Struct, gc=False):
-    index: int | None = 0
-    message: Fields | None = None
-    delta: Fields | None = None
-    finish_reason: str | None = None
-    native_finish_reason: Any = None
-    """The word that a proxy, such as OpenRouter, had from the provider."""
-    stop_reason: Any = _ABSENT
-    """The same, or the stop string that matched."""
-    matched_stop: Any = None
-    """SGLang's name for it."""
-    token_ids: Any = _ABSENT
-    """vLLM has this field from 0.10.2, and lists them if it is asked to."""
-    content_filter_results: Any = None
-    error: Any = None
-    provider_specific_fields: Any = None
-    """Where LiteLLM puts the fields above. It may do so in the message or delta instead."""
-
-    def unwrap(self, wrapped: Any) -> None:
-        for name in _WRAPPED if type(wrapped) is dict else ():
-            if name in wrapped and (wrapped[name] or not getattr(self, name)):
-                setattr(self, name, wrapped[name])
-
-
-class _Details(Struct, gc=False):
-    cached_tokens: Any = None
-    reasoning_tokens: Any = None
-
-
-class _Usage(Struct, gc=False):
-    prompt_tokens: Any = None
-    completion_tokens: Any = None
-    total_tokens: Any = None
-    prompt_tokens_details: _Details | None = None
-    completion_tokens_details: _Details | None = None
-
-
-class _Timings(Struct, gc=False):
-    """llama.cpp's own counts."""
-
-    cache_n: Any = None
-    predicted_n: Any = None
-
-
-class _Extras(Struct, gc=False):
-    """SGLang's own fields."""
-
-    output_ids: list[list[int]] | None = None
-
-
-class _Body(Struct, gc=False):
-    choices: list[_Choice] | None = None
-    usage: _Usage | None = None
-    timings: _Timings | None = None
-    error: Any = None
-    object: str | None = None
-    model: Any = None
-    system_fingerprint: Any = None
-    sglext: _Extras | None = None
-
-
-_decode_body = msgspec.json.Decoder(_Body | None).decode
-
-
-def _decode_halves(encoded: bytes) -> _Body | None:
-    """Servers that count in UTF-16 split an emoji between chunks, and msgspec refuses a half."""
-    try:
-        body: _Body | None = msgspec.convert(json.loads(encoded), _Body | None)
-    except (ValueError, RecursionError, msgspec.ValidationError) as error:
-        raise EngineError(BAD_REPLY, f"unreadable reply: {error}", Retry.COUNTED) from None
-    return body
 
 
 def _broken() -> EngineError:
@@ -146,7 +71,7 @@ def _most(before: int, count: Any) -> int:
     return max(before, int(count)) if sound else before
 
 
-def _count_so_far(body: _Body) -> int:
+def _count_so_far(body: ReplyBody) -> int:
     counted = _most(0, body.usage and body.usage.completion_tokens)
     return _most(counted, body.timings and body.timings.predicted_n)
 
@@ -363,9 +288,9 @@ class ReplyReader(Struct, eq=False):
 
     def _read(self, encoded: bytes) -> None:
         try:
-            body = _decode_body(encoded)
+            body = decode_reply(encoded)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            body, self._halves = _decode_halves(encoded), self._halves or {}
+            body, self._halves = decode_halves(encoded), self._halves or {}
         if body is None:
             return
         if body.error or body.object == "error":
@@ -387,7 +312,7 @@ class ReplyReader(Struct, eq=False):
                 choice.unwrap(fields["provider_specific_fields"])
             if choice.provider_specific_fields:
                 choice.unwrap(choice.provider_specific_fields)
-            if choice.token_ids is not _ABSENT:
+            if choice.token_ids is not ABSENT:
                 self._suspect_vllm(choice)
             said += self._read_choice(choice)
         if self._streamed and (said or (self._latest is not latest and _is_made(self._latest))):
@@ -402,16 +327,16 @@ class ReplyReader(Struct, eq=False):
                 raise IrregularStream("this engine accounts only for plain text")
         self.tally.add(text or repr(self._latest), count)
 
-    def _suspect_vllm(self, choice: _Choice) -> None:
+    def _suspect_vllm(self, choice: ReplyChoice) -> None:
         if not self._streamed:
-            if self.vllm is None and choice.stop_reason is not _ABSENT:
+            if self.vllm is None and choice.stop_reason is not ABSENT:
                 self.vllm = ""
         elif self._wary:
             self._wary = False
             if not self.begun and offered_tools(self._completion.options):
                 raise UnvouchedStream("its server's release is unknown")
 
-    def _own(self, choices: list[_Choice]) -> list[_Choice]:
+    def _own(self, choices: list[ReplyChoice]) -> list[ReplyChoice]:
         """Some proxies spread one reply over several choices."""
         if wants_several(self._completion.options):
             choices = [choice for choice in choices if not choice.index]
@@ -419,7 +344,7 @@ class ReplyReader(Struct, eq=False):
             raise EngineError(BAD_REPLY, "it has several choices for one reply", Retry.COUNTED)
         return choices
 
-    def _read_choice(self, choice: _Choice) -> str:
+    def _read_choice(self, choice: ReplyChoice) -> str:
         if choice.error:
             raise self._blame(from_error(None, choice.error))
         if (tokens := choice.token_ids) and type(tokens) is list and type(tokens[-1]) is int:
@@ -438,7 +363,7 @@ class ReplyReader(Struct, eq=False):
             self._end(choice.finish_reason, choice)
         return self._add(fields) if fields else ""
 
-    def _end(self, word: str, choice: _Choice) -> None:
+    def _end(self, word: str, choice: ReplyChoice) -> None:
         """Proxies write `stop` over what they do not know, and add one after an abort."""
         if self._finish_reason and meaning_of(self._finish_reason) not in WHOLE:
             return
@@ -448,7 +373,7 @@ class ReplyReader(Struct, eq=False):
             self._stop = fix_surrogates(stop)
         self._finish_reason = word
 
-    def _sign_of_a_cut(self, choice: _Choice) -> str:
+    def _sign_of_a_cut(self, choice: ReplyChoice) -> str:
         """A proxy may pass it on in another piece than the one with the finish reason."""
         if (native := choice.native_finish_reason) and meaning_of(str(native)) not in WHOLE:
             return "" if native == "null" else str(native)
@@ -570,7 +495,7 @@ class ReplyReader(Struct, eq=False):
         prompt = self._timing.prompt_tokens
         return self._total_tokens - prompt if prompt and self._total_tokens else UNCOUNTED
 
-    def _count(self, body: _Body) -> None:
+    def _count(self, body: ReplyBody) -> None:
         timing = self._timing
         if body.timings:
             timing.cached_tokens = _most(timing.cached_tokens, body.timings.cache_n)

@@ -10,11 +10,11 @@ import sys
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager
-from copy import deepcopy
 from itertools import count
 from typing import Any, TextIO, cast
 
 import mcp
+import msgspec
 from mcp import types
 from mcp.client.stdio import stdio_client
 from mcp.shared.exceptions import ConnectionClosedError, RequestTimeoutError, SessionNotFoundError
@@ -116,7 +116,11 @@ class McpTool:
         return cast(Future[str], self._connection.call(self._function["name"], arguments, **later))
 
     def schema(self) -> dict[str, Any]:
-        return {"type": "function", "function": deepcopy(self._function)}
+        """A copy, made at each model call. JSON is far quicker at that than `deepcopy`."""
+        return {
+            "type": "function",
+            "function": msgspec.json.decode(msgspec.json.encode(self._function)),
+        }
 
 
 class _Connection:
