@@ -65,11 +65,13 @@ No engine shows the start of a request that was not streamed. So a late viewer n
 | option | cost |
 |---|---|
 | Stream every call, and read it seldom | With one agent of four watched, the controller took 0.28 cores for 15,000 tokens a second, against 0.08 with no streams. Most of that is for the unwatched ones. The engine's front end pays too. `peak` would be worse |
-| Make the request again when a viewer comes | Nothing until then. But the reply is late by as long as it had run |
+| Make the request again when a viewer comes | Built, and removed. Nothing until then, but the reply is late by as long as it had run |
 | Run a streamed copy beside it | Not built. It delays nothing, but the first request nearly always wins, so the viewer reads words that are then thrown away |
-| **Stream if the session or its tenant has had a viewer, and otherwise repeat only a young request** | Chosen. A product with viewers never repeats one, and a fleet with none pays nothing |
+| **Stream until a tenant has gone ten minutes with no viewer** | Chosen. A product with viewers always streams, and a fleet with none soon pays nothing |
 
-I first repeated requests of up to 30 s. An independent test then showed that looking at a session could make it fail: a call of 8 s under a timeout of 10 s was begun again at 5 s. Now the limit is 5 s, and no request is repeated while a timer of its session runs. An older reply comes whole when it commits.
+I first repeated requests of up to 30 s. An independent test then showed that looking at a session could make it fail: a call of 8 s under a timeout of 10 s was begun again at 5 s. A limit of 5 s and a check for timers closed that case, but the promises would still have needed a new reason for a call to run twice. So it was removed. Its code is in commit `4bc40472`.
+
+A host's memory of viewers ends with its process. Ten minutes of streams for every tenant after each deploy would add up to half again to the CPU of a fleet that nobody watches (1.46 cores against 0.95, below). So a host streams at most 32 calls at once on that guess. A small cluster is wholly covered, and one with viewers has had one within seconds.
 
 ## The engine's side
 
@@ -145,5 +147,5 @@ In order:
 1. Measure `production` at full size on a quiet machine. The fixed costs that dominate here should then be about 1 µs a token.
 2. The gateway misses its aim of 0.7 times `smg`. Its ledger alone is 14 µs a token at this size, and text was only about a fifth of its host's time. The rest is for each call.
 3. Engines behind TLS are read token by token, which cost 0.46 cores more at 15,000 tokens a second even without TLS. Gulps there need another way to see a reply's end.
-4. A tenant's first viewer at a host sees a reply of over 5 s only at its end, and nothing of a running tool. `tests/known` has both. Tools could always keep their output, at some cost to fleets that nobody watches.
+4. After ten minutes with no viewer, a tenant's next one sees a reply that has begun only at its end. A first viewer sees nothing of a running tool. `tests/known` has both. Tools could always keep their output, at some cost to fleets that nobody watches.
 5. A native parser could save about 2 µs a token.

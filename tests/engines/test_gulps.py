@@ -115,22 +115,3 @@ async def test_what_has_gathered_is_read_while_the_reply_goes_on(watched):
     async with engine_on(streamed(*chunks)) as (engine, _), asyncio.timeout(60):
         result = await ask(engine, on_text=lambda it: heard[it].set(), is_watched=lambda: watched)
     assert json.loads(result.value)["content"] == "ab"
-
-
-async def test_a_request_is_made_again_as_a_stream_for_a_late_viewer():
-    asked, shown = asyncio.Event(), []
-
-    async def answer(request):
-        if (await request.json())["stream"]:
-            return await streamed(delta(content="a"), delta("stop"), DONE)(request)
-        asked.set()
-        await asyncio.sleep(60)
-
-    async with engine_on(answer) as (engine, mock), asyncio.timeout(30):
-        messages = [b'{"role":"user","content":"hi"}']
-        call = engine.complete(Completion("c", messages, b"{}"))
-        await asked.wait()
-        watched = Completion("c", messages, b"{}", on_text=shown.append)
-        assert call.stream(watched) and not call.stream(watched)
-        assert json.loads((await call).value)["content"] == "a" and shown == ["a"]
-    assert [chat["stream"] for chat in mock.chats] == [False, True]

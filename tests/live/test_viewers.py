@@ -13,7 +13,7 @@ from stoker.protocol import requests as rq
 from tests.cells.test_tokens import OPERATORS, endings, send
 from tests.host.rig import crash_hosts
 from tests.host.test_deposed import id_on
-from tests.live.rig import WORD_S, Viewer, reply_to, simulated
+from tests.live.rig import WORD_S, Viewer, go_unwatched, reply_to, simulated
 
 MIXED = [[40, 6, 60, 3, 30], [100, 30], [5] * 20]
 
@@ -60,35 +60,54 @@ async def test_a_late_viewer_gets_the_calls_under_way_from_their_start(c):
 
 
 @simulated(hosts=1)
-async def test_only_a_tenant_that_has_had_a_viewer_pays_for_streams(c):
+async def test_a_tenant_with_no_viewers_soon_stops_paying_for_streams(c, monkeypatch):
+    monkeypatch.setattr(live, "TENANT_WATCHES_S", live.ENDED_S + 10)
+
     async def is_streamed(tenant):
         session = await c.user.open("team", {"counts": [[2]]}, tenant=tenant)
         await session.send(True)
         await session.next_event()
         return c.requests[-1][1].on_text is not None
 
-    assert not await is_streamed("ann")
+    assert await is_streamed("ann") and await is_streamed("bob")
+    await asyncio.sleep(live.TENANT_WATCHES_S)
     await c.user.open("team", {"counts": []}, tenant="ann", stream=True)
     assert await is_streamed("ann") and not await is_streamed("bob")
-    await asyncio.sleep(live.TENANT_WATCHES_S)
+    await asyncio.sleep(live.TENANT_WATCHES_S + 1)
     assert not await is_streamed("ann") and not c.hosts["host-0"]._rt.live.audiences
 
 
-@pytest.mark.parametrize(
-    ("late_s", "timeout_s", "requests"), [(2, None, 2), (6, None, 1), (2, 9, 1)]
-)
-@simulated(hosts=3)
-async def test_an_unstreamed_call_is_repeated_only_if_that_loses_little(
-    c, late_s, timeout_s, requests
-):
-    session = await c.user.open("timed", {"seconds": timeout_s})
+@simulated(hosts=1)
+async def test_a_new_tenants_first_viewer_sees_a_reply_that_began_unwatched(c):
+    session = await c.user.open("team", {"counts": [[400]]})
     await session.send(True)
-    await asyncio.sleep(late_s)
+    await asyncio.sleep(10)
     viewer = Viewer(session)
-    await asyncio.sleep(0.5)
-    assert bool(viewer.texts) == (requests == 2)
+    await asyncio.sleep(0.2)
+    assert viewer.texts["0.1.0"].startswith("m0-0-0 ")
     await viewer.has_every_word_once()
-    assert len(c.requests) == requests
+    assert len(c.requests) == 1
+
+
+@simulated(hosts=1)
+async def test_a_reply_that_was_not_streamed_comes_whole_and_is_not_made_again(c, monkeypatch):
+    monkeypatch.setattr(live, "TENANT_WATCHES_S", 10)
+    await go_unwatched(c)
+    session = await c.user.open("team", {"counts": [[60]]})
+    await session.send(True)
+    await asyncio.sleep(1)
+    await Viewer(session).has_every_word_once()
+    assert len(c.requests) == 2 and c.requests[-1][1].on_text is None
+
+
+@simulated(hosts=1)
+async def test_few_calls_are_streamed_for_a_tenant_that_has_had_no_viewer(c, monkeypatch):
+    monkeypatch.setattr(live, "GUESSES_MAX", 3)
+    session = await c.user.open("team", {"counts": [[5]] * 8})
+    for _ in range(2):
+        await session.send(True)
+        await session.next_event()
+    assert sum(completion.on_text is not None for _, completion in c.requests) == 2 * 3
 
 
 @simulated(hosts=3)

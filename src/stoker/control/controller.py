@@ -16,7 +16,6 @@ from stoker.control.effects import (
     SetAlarm,
     StartJob,
     StartWarm,
-    StreamJob,
 )
 from stoker.control.held import BLOCKED, FINISHED, OFFERED, QUEUED, RUNNING, HeldJob, fence_of
 from stoker.control.mover import Mover
@@ -128,10 +127,7 @@ class Controller:
     def on_follow(self, follow: Follow) -> None:
         if (step := self._steps.get(follow.key)) is None:
             return
-        run = step.run
-        if step.phase is RUNNING and step.chat and follow.may_repeat and not run.work.stream:
-            self._outbox.append(StreamJob(run))
-        run.watched = run.work.stream = True
+        step.run.watched = step.run.work.stream = True  # The second counts only until it starts.
         self._show_from(step, (follow.offset, follow.digest))
 
     def on_advise(self, advise: Advise, now: float) -> None:

@@ -30,7 +30,6 @@ from stoker.control.executors import (
     Completion,
     ModelServer,
     RemoteEngine,
-    StreamableCall,
     TokenEngine,
 )
 from stoker.control.request import SentRequest
@@ -51,9 +50,6 @@ PROBE_S = 1.0
 IDLE_PROBE_S = 5.0
 FAILURE_PROBE_S = 0.1
 """The least time between probes, however many requests fail."""
-RESTREAM_S = 5.0
-"""A request that is not streamed is made again for a viewer, unless it has run for this long. That
-is about one usual reply, and is the most that a viewer can cost a call."""
 FLOWING_S = 5.0
 """A stream that had a piece so lately is left to finish on a server that fails its probes."""
 WARM_TIMEOUT_S = 120.0
@@ -180,19 +176,6 @@ class EngineDriver:
             completion, on_text=on_text, on_progress=partial(on_text, ""),
             on_reset=partial(self._on_reset, run), is_watched=lambda: run.watched,
         )  # fmt: skip
-
-    def stream(self, run: Run) -> None:
-        """No engine shows the start of a reply that was not streamed, so it must begin again."""
-        request, now = self._requests.get(run.key), self._now()
-        if request is None or request.completion.verbatim or request.copy or request.peers:
-            return
-        completion, call = self._with_listeners(request.completion, run), request.reply
-        is_young = now - request.began_s < RESTREAM_S
-        if is_young and isinstance(call, StreamableCall) and call.stream(completion):
-            request.completion = completion
-            self._board.counters["requests_streamed_late"] += 1
-            if self._soundness:
-                self._soundness.on_abandoned()
 
     def abort(self, run: Run) -> None:
         request = self._requests.pop(run.key)

@@ -30,12 +30,6 @@ class AbortJob(Struct, gc=False):
     run: Run
 
 
-class StreamJob(Struct, gc=False):
-    """It was started without `stream`, and now has a viewer."""
-
-    run: Run
-
-
 class Retain(Struct, gc=False):
     instance: str
     orders: list[Rank | Evict]
@@ -55,5 +49,5 @@ class SetAlarm(Struct, gc=False):
     at_s: float
 
 
-Effect = SendMessage | SendText | StartJob | AbortJob | StreamJob | Retain | StartWarm | SetAlarm
+Effect = SendMessage | SendText | StartJob | AbortJob | Retain | StartWarm | SetAlarm
 Outbox = deque[Effect]

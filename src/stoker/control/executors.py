@@ -38,15 +38,6 @@ class Completion(Struct, frozen=True):
     """With this, a stream's pieces may be gathered, and for longer while it says False."""
 
 
-@runtime_checkable
-class StreamableCall(Protocol):
-    """What the awaitable of `complete` may add."""
-
-    def stream(self, completion: Completion) -> bool:
-        """Give up a request that is not streamed, and make it again with these listeners, if it
-        can be streamed. Returns whether it has done so."""
-
-
 class ModelServer(Protocol):
     """One model server."""
 

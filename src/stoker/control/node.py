@@ -19,7 +19,6 @@ from stoker.control.effects import (
     SetAlarm,
     StartJob,
     StartWarm,
-    StreamJob,
 )
 from stoker.control.executors import ListingEngine, ModelServer, NodeSandboxes
 from stoker.control.first_lists import FirstLists
@@ -340,9 +339,6 @@ class InstanceNode:
                 else:
                     assert self._sandboxes is not None
                     self._sandboxes.abort(effect.run)
-            elif type(effect) is StreamJob:
-                if driver := self._drivers.get(effect.run.instance):
-                    self._guard(effect.run.instance, driver.stream, effect.run)
             elif type(effect) is Retain:
                 order = self._drivers[effect.instance].engine.order
                 self._guard(effect.instance, order, effect.orders)

@@ -153,19 +153,6 @@ class ChatCall(asyncio.Future[Result]):
             self._stop()
         return super().cancel(msg)
 
-    def stream(self, completion: Completion) -> bool:
-        adapter, now = self._adapter, self.get_loop().time()
-        if self.done() or self._completion.on_text or not (exchange := self._exchange):
-            return False
-        is_first_ask = not (self._repairs or self._doubts or self._first)
-        is_first_ask &= self._check is None or self._check.done()
-        if not (is_first_ask and adapter.may_stream(completion.options, now)):
-            return False
-        exchange.abort()
-        self._completion = replace(completion, timeout_s=self._completion.timeout_s)
-        self._send(True, now)
-        return True
-
     def _send(self, stream: bool, now: float) -> None:
         completion, adapter = self._completion, self._adapter
         self._reply = None

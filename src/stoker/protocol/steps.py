@@ -204,8 +204,6 @@ class Follow(Wire):
     epoch: int
     offset: int
     digest: int
-    may_repeat: bool = False
-    """A request that is not streamed may be made again, since no timer of its session runs."""
 
 
 class Trial(Wire):

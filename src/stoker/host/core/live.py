@@ -26,8 +26,11 @@ EVERY_AGENT = ""
 LINGER_S = 5.0
 """A viewer's choice outlasts its request by this long, which covers the time until its next."""
 TENANT_WATCHES_S = 600.0
-"""A reply can be shown from its start only if it is streamed from its start. So once a tenant has
-had a viewer, all its calls are streamed for this long. A tenant with no viewers pays nothing."""
+"""A reply can be shown from its start only if it is streamed from its start. So a tenant's calls
+are streamed for this long after its last viewer, and after its first call on this host."""
+GUESSES_MAX = 32
+"""The most streams at once for tenants that have had no viewer yet. Without this, a fleet that
+nobody watches would pay for streams just after each deploy, when it has the least to spare."""
 ENDED_S = 30.0
 """The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
 UNSENT_S = 1.0
@@ -93,6 +96,8 @@ class LiveTexts:
         self.stirred: dict[Audience, None] = {}
         """Those whose viewers have text to come. The shell takes them."""
         self._tenants_until_s: dict[str, float] = {}
+        self._first_calls_s: dict[str, float] = {}
+        self._guesses: set[StepState] = set()
         self._asked_s: dict[LiveCall, float] = {}
         """The calls whose controllers have yet to answer a `Follow`."""
         self._expiries = deque[tuple[float, Audience, LiveCall | None]]()
@@ -134,7 +139,7 @@ class LiveTexts:
         if self.audiences and (call := self._call(step)):
             self._asked_s.pop(call, None)
             return True, True
-        return self._may_be_watched(step.session), False
+        return self._may_be_watched(step.session) or self._guess(step), False
 
     def follow(self, step: StepState) -> None:
         """Ask for the text of a step that is under way, if it is watched and has not been."""
@@ -176,6 +181,7 @@ class LiveTexts:
     def on_over(self, step: StepState, committed: bool) -> None:
         """Its outcome has committed, or else its session is leaving this host."""
         session, result = step.session, step.result
+        self._guesses.discard(step)
         audience = self.audiences.get(session.uid)
         call = audience.calls.get(_future_of(step)) if audience else None
         if audience and call and call.step is step:
@@ -258,6 +264,16 @@ class LiveTexts:
         watches = self._tenants_until_s.get(session.tenant, -inf) > self._state.now
         return (watches or session.was_watched) and not session.is_gateway
 
+    def _guess(self, step: StepState) -> bool:
+        """Whether to stream it in case its tenant turns out to have viewers."""
+        if step.chat is None or step.session.is_gateway:
+            return False
+        now = self._state.now
+        is_new = now < self._first_calls_s.setdefault(step.session.tenant, now) + TENANT_WATCHES_S
+        if is_new and len(self._guesses) < GUESSES_MAX:
+            self._guesses.add(step)
+        return step in self._guesses
+
     def _audience(self, uid: str) -> Audience:
         if (audience := self.audiences.get(uid)) is None:
             audience = self.audiences[uid] = Audience(uid)
@@ -290,9 +306,7 @@ class LiveTexts:
             is_current = call.text is not None and step.attempt in (0, call.attempt)
             position = call.text.end if call.text and is_current else START
             shard, name = step.session.shard, server.instance.name
-            tree = step.session.tree
-            is_timed = tree is None or tree.waking or bool(tree.sleeps)
-            follow = Follow(name, step.key, shard.number, shard.epoch, *position, not is_timed)
+            follow = Follow(name, step.key, shard.number, shard.epoch, *position)
             self._outbox.append(SendToNode(server.node.member.address, follow))
 
     def _stir(self, audience: Audience) -> None:
