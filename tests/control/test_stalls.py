@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import nullcontext
 from math import inf
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -162,7 +163,9 @@ def on_fleet(size, main, slots=8):
             await asyncio.sleep(3)
             await main(fleet)
 
-    sim.run(run())
+    # A stream shows progress, and these tests are about requests that are silent.
+    with patch("stoker.host.core.live.GUESSES_MAX", 0):
+        sim.run(run())
 
 
 @pytest.mark.parametrize("sign_s", [inf, 0.0], ids=["silent", "gives signs"])

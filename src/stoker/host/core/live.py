@@ -134,6 +134,8 @@ class LiveTexts:
 
     def on_sending(self, step: StepState) -> tuple[bool, bool]:
         """Whether to stream the attempt, and whether it is watched."""
+        if not (step.chat or self._tenants_until_s or self.audiences):
+            return False, False
         if (caller := step.session.caller) is not None:
             return (caller.on_piece is not None,) * 2
         if self.audiences and (call := self._call(step)):
@@ -180,6 +182,8 @@ class LiveTexts:
 
     def on_over(self, step: StepState, committed: bool) -> None:
         """Its outcome has committed, or else its session is leaving this host."""
+        if not (step.chat or self.audiences):
+            return
         session, result = step.session, step.result
         self._guesses.discard(step)
         audience = self.audiences.get(session.uid)
@@ -261,6 +265,8 @@ class LiveTexts:
     # The books
 
     def _may_be_watched(self, session: SessionState) -> bool:
+        if not self._tenants_until_s:
+            return False
         watches = self._tenants_until_s.get(session.tenant, -inf) > self._state.now
         return (watches or session.was_watched) and not session.is_gateway
 
