@@ -41,3 +41,30 @@ A chat then moves only if that is worth a toll on computing it again. One run ea
 The gain on the fan-outs is 6 to 10%, and their refusals end. But overloaded draws lose up to 8% of their steps, so `prices_without_store` is off. The draws ran before the change to admission in [pauses.md](pauses.md), and should be run again.
 
 On the trace it never helped. Pauses there let cold chats evict warm ones, and prefill rose from 1.08 to 1.26 times what was needed. So a pool with no store and with brief turns keeps the earlier placement, even with the switch on. That is also why none of the earlier policy could be deleted.
+
+## The constants
+
+I searched 21 constants in the model, with ten generations of 16 candidates on the three scenarios. The landscape is flat. The search's end, rounded, was 10% better than its start on the trace, and 2 to 5% worse on the fan-outs. So I took round values between the two. These did matter, as the model's p99 on the trace, prefixes and peak, on 16 servers and two seeds:
+
+| | trace | prefixes | peak |
+|---|---|---|---|
+| Placement by price, with a store in memory | 4.9 | 4.8 | 2.46 |
+| without pricing running steps again | 5.5 | 4.7 | 2.77 |
+| with 6 servers looked at, not 16 | 5.1 | 5.2 | 2.46 |
+| with controllers passing steps on | 4.7 | 4.8 | 2.43, and short steps of 2.1 for 2.9 |
+| with pauses | 4.9 | 4.3 | 2.28 |
+| with replies moving after each 300 tokens | 4.6 | 4.5 | 2.20 |
+
+**Throughput is the price of the tail.** Long turns are the cheapest, so they slow down, and their users ask for less. On the trace the rig served 5 to 6% fewer steps than the peer. In the model a flat addition to every price won 3.7% back on the trace for 8% of p99, but cost the prefixes 9% of p99 for 1%. So only kinds that do not fan out have a higher least price, `SERIAL_BASE`.
+
+## What went wrong on the way
+
+All are single runs in the rig, on seed 1.
+
+- **The learnt costs drifted until the engine passed for another kind.** A controller takes a prefix that the store has for cold, so it overrates others' prefill, and `stall` fell from 1 to under 0.5. Prices then switched themselves off in the middle of a run. With a store, `stall` is now fixed at 1. The cost of prefill still comes out 20 to 50% too high, since loads are learnt as part of it.
+- **Probes of any chat.** A miss on the trace can take a minute. Probes now have a budget of time, and only small chats are moved. I first blamed them for a p99 of 47 on the trace with no store, which was mostly the pauses' doing.
+- **"No turn is brief"** held for the first 400 s of a cold start, since few turns had ended. It now needs 200 turns.
+- **Sending prompts whole,** as the model advised. A context of 450,000 tokens that the store had lost stalled a server for 65 s, unknown to its controller, and dear steps kept coming. A context that may be lost is now sliced, with slices twice as long as elsewhere: 6.2 to 5.3. Yielding to young turns gave 5.6, and stays off with a store.
+- **Dividing prices by how far a tenant is over its share.** In a general overload most large tenants are, so a small tenant's step bought a server of 27 requests while the others queued. Only a tenant that floods the pool is marked down now.
+- **Refreshing in a store.** No engine can delete an ended chat, so those push out idle users' contexts. Each controller keeps a picture of its own part of the store, and refreshes as before. On the trace, lost contexts fell from 41% to 13% of the tail's lost time, but the p99 did not improve (6.2 against 5.9). On `gpu-prefixes`, prefill fell from 1.25 to 1.21 times the need.
+- **A short drain shows false stalls.** A reply that is still running when a run ends counts as in service only for its time alone, so a very long one shows as a stall of minutes, under any policy.

@@ -8,6 +8,7 @@ import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.policy.base import BaseDispatcher, Parts
+from stoker.policy.default.concurrency import STALL_S
 from stoker.policy.default.pauses import STILL_S
 from tests.host.rig import Parrot, reach
 from tests.policy.hosts import Host
@@ -63,6 +64,27 @@ def test_a_turn_that_has_stood_still_goes_on_whatever_the_load():
     assert pauses(host, steps[0], 10)
     assert not host.dispatcher.released(STILL_S - 1)
     assert host.dispatcher.released(STILL_S + 1) == steps[:1]
+
+
+def test_an_agent_does_not_pause_for_ever_while_its_siblings_work():
+    host = Host()
+    others = [running_tests(host) for _ in range(10)]
+    sibling = host.agent(others[0].agent.turn, others[0].agent)
+    host.finish(host.call(sibling))
+    step = host.call(sibling, "tests")
+    limit(host, 2)
+    assert pauses(host, step, 10)
+    assert not host.dispatcher.released(STALL_S)
+    assert host.dispatcher.released(STALL_S + STILL_S + 1) == [step]
+
+
+def test_a_sandbox_that_drains_does_not_wait_for_a_pause():
+    host = Host()
+    steps = [running_tests(host) for _ in range(10)]
+    limit(host, 2)
+    assert pauses(host, steps[0], 10)
+    host.dispatcher.instance_down(steps[0].instance, host.now)
+    assert host.dispatcher.released(host.now) == steps[:1]
 
 
 def test_a_paused_call_that_is_cancelled_leaves_no_trace():

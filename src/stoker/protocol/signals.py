@@ -56,6 +56,8 @@ class Outlook(Struct, array_like=True, gc=False):
     """The share of its turn's time that models take."""
     weight: float = 1.0
     """Its tenant's."""
+    serial: bool = False
+    """Turns of its kind seldom run two agents at once."""
     stored_k: float = 0.0
     """The part of its prompt that a shared store should have."""
     quoted: float = 0.0

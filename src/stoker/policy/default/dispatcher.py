@@ -76,6 +76,10 @@ class HostDispatcher(StickyDispatcher):
 
     # The other levels
 
+    def instance_down(self, name: str, now: float) -> None:
+        super().instance_down(name, now)
+        self._pauses.hurry(name)
+
     def on_load(self, load: Load, now: float) -> None:
         self.fleet.report(load)
         self._placement.unreported.pop(load.instance, None)
@@ -231,7 +235,7 @@ class HostDispatcher(StickyDispatcher):
         if not self._options.dependencies:
             hint.width, outlook.floor_s = 1, hint.path_s
         if not self._options.priority:  # With endless slack, all steps have the same price.
-            hint.width, outlook.floor_s = 1, UNLIMITED
+            hint.width, outlook.floor_s, outlook.serial = 1, UNLIMITED, False
         return self._placement.by_price(step, hint, plan, now)
 
     def hint(self, step: StepInfo, now: float) -> Hint:
@@ -262,7 +266,7 @@ class HostDispatcher(StickyDispatcher):
         agent: AgentProgress = step.agent.notes
         turn, uses = agent.turn, self._limiter.pools
         use = next((uses[pool] for pool in turn.used if uses[pool].plan.pausing), None)
-        if not (use and agent.chat) or agent.outstanding > 1 or step.notes.had_result:
+        if not (use and agent.chat) or agent.outstanding != 1 or step.notes.had_result:
             return False
         slow = uses[step.pool].plan.slow.get(step.instance or "", 1.0)
         if (alone_s := result.timing.service_s / slow) <= SHORT_S:

@@ -18,7 +18,8 @@ from stoker.protocol.signals import Hint
 
 STILL_S = 40.0
 """A turn that has had no step for so long gets one agent back, whatever the load. When more agents
-pause than run, this grows in proportion, up to `STALL_S`, and the turn waits for room."""
+pause than run, this grows in proportion, up to `STALL_S`, and the turn waits for room. No agent
+pauses for over `STALL_S` more."""
 PASSING = 1.03
 """Up to this much of the limit, an agent goes on if it has less slack than all who pause."""
 REORDER_S = 1.0
@@ -32,6 +33,7 @@ class _Pause:
     line: Line
     size: int
     """The bytes of its agent's context that no other chat shares."""
+    since_s: float
 
 
 class Pauses:
@@ -41,6 +43,7 @@ class Pauses:
         self._limiter = limiter
         self._weights = weights
         self._lines: defaultdict[Line, KeyedHeap[StepInfo]] = defaultdict(KeyedHeap)
+        self._hurried: list[StepInfo] = []
         self._reorder_s = 0.0
         self._crowded = False
 
@@ -54,7 +57,8 @@ class Pauses:
         stretch = self._stretch(agent, use, now)
         if waiting and line.running < PASSING * line.limit and stretch < waiting.peek()[0]:
             return False
-        pause = self.paused[step] = _Pause(use, line, agent.context_bytes - agent.shared_bytes)
+        size = agent.context_bytes - agent.shared_bytes
+        pause = self.paused[step] = _Pause(use, line, size, now)
         self._lines[line].put(step, stretch)
         self._count(step, pause, 1)
         agent.turn.stalled_s = now
@@ -65,10 +69,16 @@ class Pauses:
             self._lines[pause.line].discard(step)
             self._count(step, pause, -1)
 
+    def hurry(self, sandbox: str) -> None:
+        """It is leaving, and must not wait for its results to commit."""
+        self._hurried += [step for step in self.paused if step.instance == sandbox]
+
     def release(self, now: float) -> list[StepInfo]:
         if now >= self._reorder_s:
             self._reorder(now)
-        released = []
+        released, self._hurried = [step for step in self._hurried if step in self.paused], []
+        for step in released:
+            self.withdraw(step)
         for line, waiting in self._lines.items():
             while waiting:
                 key, step = waiting.peek()
@@ -104,7 +114,8 @@ class Pauses:
             pause.line = pause.use.line(turn.tenant)
             pause.line.paused += 1
             stretch = self._stretch(step.agent.notes, pause.use, now)
-            self._lines[pause.line].put(step, stretch)
+            overdue = now > pause.since_s + still_s + STALL_S  # Its siblings have kept on.
+            self._lines[pause.line].put(step, _FIRST if overdue else stretch)
             if turn.outstanding > turn.paused:
                 turn.stalled_s = now
             elif now > turn.stalled_s + still_s and stretch < firsts.get(turn, (inf,))[0]:

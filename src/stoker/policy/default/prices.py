@@ -18,6 +18,9 @@ STRETCH_MIN, STRETCH_MAX = 1.6, 3.0
 """No busy pool gives quicker tokens than the first, or slower than the second times its mean."""
 STEEPNESS = 1.5
 """The power of the inverse of its slack in a step's price."""
+SERIAL_BASE = 14
+"""With no sibling to hide behind, every delay keeps a user from the next turn. Without this, the
+pool served 5% fewer such turns."""
 BRIEF_STEPS = 5000
 """One prefill next door can ruin a turn whose floor is much less than so many engine steps."""
 MISS_TOLL, WAIT_TOLL, LOAD_TOLL = 6, 3, 20
@@ -57,7 +60,7 @@ def price_of(
     assert outlook is not None
     token_s, most = step_s + plan.costs.decode(k), STRETCH_MAX * max(plan.slowness, 2.0)
     stretch = min(max(stretch_of(hint, plan.goal, token_s, tokens, waited_s), STRETCH_MIN), most)
-    urgency = 1 + ((most - 1) / (stretch - 1)) ** STEEPNESS
+    urgency = SERIAL_BASE * outlook.serial + 1 + ((most - 1) / (stretch - 1)) ** STEEPNESS
     path_s = hint.path_s + hint.new_s + (tokens + REPLY_TOKENS / 4) * step_s
     brevity = 1 + (BRIEF_STEPS * step_s / max(outlook.floor_s, outlook.least_s, path_s)) ** 1.25
     return float(outlook.weight * urgency * brevity / max(hint.width, 1) ** 0.5)

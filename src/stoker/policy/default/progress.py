@@ -70,7 +70,8 @@ class TurnProgress:
         model_s = self.model_s + prior_s * table.model_share
         running_s = now - min(islice(self.tools.values(), TOOLS_MAX), default=now)
         share = model_s / (self.model_s + self.tools_s + prior_s)
-        return Outlook(max(self.floor_s, running_s), table.floor_s, share)
+        serial = table.floor_s > 0 and table.width < 2
+        return Outlook(max(self.floor_s, running_s), table.floor_s, share, serial=serial)
 
     def slowdown(self, slowness: float, now: float) -> float:
         """What it is heading for, if it waits no more."""
