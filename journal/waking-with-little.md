@@ -27,7 +27,7 @@ Segments merge by the same rule.
 
 ## Figures
 
-A small chat with every event kept woke in 0.028 s after 100 turns (`waking.py events:100:restart`), and in 0.052 s after 10,000. The target is that they be equal. The second ran while its three cores had other work, under which the first took 0.085 s, so the two do not yet show how near they are.
+A small chat with every event kept woke in 0.031 s after 10,000 turns, and in 0.030 s after 100. The target is that they be equal. Those are medians of 31 wakings in one run of `waking.py events:10000:restart events:100:restart`, on three cores that it shared with another cluster.
 
 Twenty working chats of 2 MB, made of results of 40 KB, added 2.1 MB each to their host, 0.05 MB to its workers and 2.0 MB to their controller. Six that were made of results of 4 KB and never restarted added 3.4 MB each to the host. Those are anonymous resident pages, from one run.
 
