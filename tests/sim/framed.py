@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from stoker.frames import codec
 from stoker.frames.messages import DescribeFrames
-from stoker.host.storage.records import Head, log_key
+from stoker.host.shards.compaction import Compactor
+from stoker.host.storage.records import Head, log_key, log_prefix
 from stoker.ledger.frame_keys import Sources
 from stoker.ledger.interface import Put
 from stoker.protocol import stored
@@ -35,6 +36,8 @@ KNOBS = {
 }
 DRAINED_WITHIN_S = 150.0
 _TIP = b"frames/tip/"
+_CHECKERS = {}
+"""Of each process's cell, by its incarnation."""
 
 
 class FrameChecker:
@@ -47,7 +50,7 @@ class FrameChecker:
         """The shard, frame and value of each piece that a new owner would need, by its key."""
         self._ledger, self._items, self._apply = ledger, ledger.store.items, ledger.store.apply
         self._custody, self._storm, self._expect = custody, disk_storm, expect
-        self._catching_up, self._frozen = None, {}
+        self._made_good, self._frozen = 0, {}
         ledger.store.apply = self._applying
 
     def on_append(self, frame):
@@ -58,6 +61,20 @@ class FrameChecker:
     def sources(self, shard):
         value = self._items.get(b"frames/sources/%04d" % shard)
         return stored.decode(value, Sources) if value else Sources()
+
+    def log_of(self, shard):
+        """All that an heir should find of it."""
+        floor, prefix = log_key(shard, self.sources(shard).trimmed), log_prefix(shard)
+        keys = {key: value for key, value in self._items.items() if key.startswith(prefix)}
+        pieces = {key: it[2] for key, it in self.live.items() if it[0] == shard}
+        return {key: value for key, value in (keys | pieces).items() if key > floor}
+
+    def on_read(self, log, found):
+        head = stored.decode(self._items[b"head/%04d" % log.shard], Head)
+        if head.epoch == log.head.epoch and found != sorted(self.log_of(log.shard).items()):
+            self._expect(
+                "misread_log", log.shard, len(found), f"{len(self.log_of(log.shard))} items"
+            )
 
     def _applying(self, guards, writes, reads=()):
         outcome = self._apply(guards, writes, reads)
@@ -101,10 +118,13 @@ class FrameChecker:
     def _keeps(self, member, name):
         return member.disk.segments.keeps(self.sent[name][1])
 
+    def _losses(self):
+        return sum(self._ledger.counters[f"disks_{how}"] for how in ("empty", "old", "corrupt"))
+
     def _is_safe(self, name):
         """A member that lost its disk is excused only until it says that it could vote."""
         members, spoiled = self._ledger.disks.members, self._storm.spoiled
-        excused = spoiled if spoiled and self._catching_up is not spoiled.process else None
+        excused = spoiled if self._made_good < self._losses() else None
         return 2 * sum(it is excused or self._keeps(it, name) for it in members) > len(members)
 
     async def watch(self):
@@ -113,7 +133,7 @@ class FrameChecker:
             if (member := self._storm.spoiled) and not member.process.dead:
                 server = self._ledger.frames.servers[member]
                 if not (await server._answer(DescribeFrames())).state.awaited:
-                    self._catching_up = member.process
+                    self._made_good = self._losses()
             names = dict.fromkeys(name for _, name, _ in self.live.values())
             lost = [name for name in names if not self._is_safe(name)]
             self._expect("lost_frame", "live frames on no majority", lost, [])
@@ -153,6 +173,7 @@ class FramedTrial(Trial):
                 return append(frame)
 
             frames.append = noting
+            _CHECKERS[ctx.incarnation] = self.checkers[ctx.node.cell]
             return build(ctx)
 
         cluster._build = watched
@@ -189,18 +210,22 @@ class FramedMovingTrial(MovingTrial, FramedTrial):
         keys_of = self.crossings._keys
 
         def with_pieces(cell, shard):
-            checker, start = self.checkers[cell], log_key(shard, 0)
-            end = log_key(shard, checker.sources(shard).trimmed)
-            keys = {key: it for key, it in keys_of(cell, shard).items() if not start < key <= end}
-            return keys | {key: it[2] for key, it in checker.live.items() if it[0] == shard}
+            keys = {k: v for k, v in keys_of(cell, shard).items() if not k.startswith(b"log/")}
+            return keys | self.checkers[cell].log_of(shard)
 
         self.crossings._keys = with_pieces
 
 
 @contextmanager
 def _knobs(seed):
-    knobs = Random(f"frame knobs {seed}")
-    with ExitStack() as turned:
+    knobs, inherit = Random(f"frame knobs {seed}"), Compactor.inherit
+
+    def checked(self, found, *rest):
+        _CHECKERS[self._shard.log.head.owner].on_read(self._shard.log, found)
+        inherit(self, found, *rest)
+
+    with patch.dict(_CHECKERS), ExitStack() as turned:
+        turned.enter_context(patch.object(Compactor, "inherit", checked))
         for name, value in KNOBS.items():
             if knobs.random() < 0.6:
                 turned.enter_context(patch(name, value))

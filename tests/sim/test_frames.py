@@ -126,6 +126,7 @@ def use_a_frames_number_twice(patch):
         (take_without_closing, "unfenced_piece"),
         (trim_the_pieces_that_came_during_a_pass, "unnamed_piece"),
         (drop_the_frames_of_a_closed_log, "lost_frame"),
+        (skip_a_gap, "misread_log"),
         (skip_a_gap, "two_values"),
         (vote_without_copying, "lost_frame"),
         (use_a_frames_number_twice, "two_contents"),
