@@ -6,6 +6,8 @@ Every commit of a shard is a key in etcd, which etcd must later delete. At a ful
 
 So the records leave etcd. A host writes one round's records as a **frame** to the members' disks, and then one small transaction says that the frame counts. etcd stays the only arbiter of who owns a shard and of what has committed. The members' frame servers decide nothing.
 
+It is built, behind `frame_log = true`, and is off by default. [What is left](#what-is-left) is at the end.
+
 ## The design
 
 A **log** is a numbered run of frames from one host process. A frame holds at most one **piece** for each shard, which is the value that `log/SHARD/SEQ` would have had, with its `SEQ`.
@@ -20,23 +22,23 @@ Keys under `log/` stay valid for ever. **A commit goes in a frame when it can, a
 
 ### The rules
 
-1. **Opening.** A host draws a name that was never used, and sends one transaction, once: `open/HOST = LOG`, `tip/LOG = 0`. If no answer comes, it never uses that name. The answer's revision is the log's **birth**, which each frame carries.
+1. **Opening.** A host draws a name that was never used, and sends one transaction, once: `open/HOST = LOG`, `tip/LOG = 0`. If no answer comes, it never uses that name. The answer's revision, with the ledger's founding mark, is the log's **birth**, which each frame carries.
 2. **One content.** A log's frame N is made once. If it cannot be committed, the host gives the log up and opens another.
-3. **Frame first, tip second.** The transaction that moves the tip from N-1 to N is sent only once a majority of the members has synced frame N. It is guarded by `tip/LOG == N-1` and `open/HOST == LOG`. Rows, heads and bindings ride in it, under their head guards.
+3. **Frame first, tip second.** The transaction that moves the tip from N-1 to N is sent only once a majority of the members has confirmed, within two seconds, that it has synced frame N. A member confirms only while its own etcd shows the founding of that birth. It is guarded by `tip/LOG == N-1` and `open/HOST == LOG`. Rows, heads and bindings ride in it, under their head guards.
 4. **Joining.** A shard's first piece in a log, and its first after a trim that left it no span there, adds a span to its sources in that same transaction, guarded by the shard's head. Its later pieces need no guard of their own.
-5. **Closing.** Whoever changes a head that names another owner, or its own host after a failure, deletes `open/OWNER` in the same transaction.
+5. **Closing.** Whoever changes a head that names another owner, or its own host after a failure, deletes `open/OWNER` in the same transaction. An owner that lets a shard go closes nothing, and gives that shard's span its `last`.
 6. **Fate.** A tip's transaction is sent again, unchanged, until etcd answers. If a guard failed, the host reads the tip. At N, it has landed. Otherwise the log is given up, and the round's commits go as keys, whose head guards tell which shards were lost.
-7. **Reading.** An heir reads sources and tips after its take. It needs an answer for *every* frame number of every span, from any member that has that frame. If one is missing, it waits.
-8. **Trimming.** Only the shard's owner shortens its sources, in a transaction that is guarded by the head and advances it, after the rows that cover those records. It raises `trimmed` in the same write, and readers pass over keys and pieces up to that number.
-9. **Dropping.** A member drops a frame only if one snapshot of *its own* etcd shows that the frame is at or below its log's tip and in no span, or that the log has no tip although the snapshot is later than its birth.
+7. **Reading.** An heir reads sources and tips after its take. It needs an answer for *every* frame number of every span, from any member that has that frame. If one is missing, that shard waits.
+8. **Trimming.** Only the shard's owner shortens its sources, in a transaction that is guarded by the head and advances it, after the rows that cover those records. The new spans are worked out as that commit is built, so they keep the pieces that came during the pass. It raises `trimmed` in the same write, and readers pass over keys and pieces up to that number.
+9. **Dropping.** A member drops a frame only if one snapshot of *its own* etcd shows that the frame is at or below its log's tip and in no span, or that the log has no tip although the snapshot is later than its birth, or of another founding. It goes by the snapshot before its last, and drops nothing while a backup has pinned it.
 10. **Forgetting.** Anyone may delete a tip that no span names, guarded by the value that the tip had in the snapshot that showed this.
-11. **Returning.** A member that had to copy the ledger votes only once it has copied every needed frame from each member that could, with its lost disk, have made a majority. No member ever says that a frame is absent. It only says which frames it has.
+11. **Returning.** A member that had to copy the ledger votes only once it has copied every needed frame from each member that could, with its lost disk, have made a majority, by a listing from over two seconds after its start. No member ever says that a frame is absent. It only says which frames it has.
 
 ### Why it is safe
 
 **A deposed host commits nothing.** Say that a piece of shard S lands in frame N of log L. Either that transaction compared S's head, or an earlier one of L did (4), while `open/HOST` was L. A take in between would have deleted that key (5). It cannot become L again, since that write was sent once and has landed (1). So the head is still this host's, as it would be under a head guard. The heir needs no compare-and-swap on the tip, which a live host would keep winning.
 
-**A confirmed record is found.** It is confirmed only after its tip has moved, and so after a majority has synced it (3). From that same transaction on, a span names its frame (4), until a trim that follows its row (8). After a take, the old owner's logs are closed, so their tips are final and cover all that was confirmed. A take does not touch the sources, so a second heir reads the first owner's spans and the first heir's. A gap cannot pass for an empty frame (7).
+**A confirmed record is found.** It is confirmed only after its tip has moved, and so after a majority has synced it (3). From that same transaction on, a span names its frame (4), until a trim that follows its row (8). After a take, each span has a `last` or is in a closed log, so its end is final and covers all that was confirmed. A take does not touch the sources, so a second heir reads the first owner's spans and the first heir's. A gap cannot pass for an empty frame (7).
 
 **Nothing else is found.** Only frame `tip + 1` can be on a disk without having committed, and no span reaches it. A name has one content (2), so whichever member answers gives the same bytes, and a checksum guards them.
 
@@ -46,11 +48,11 @@ Keys under `log/` stay valid for ever. **A commit goes in a frame when it can, a
 
 **A needed frame is not dropped.** Spans gain only frames above the tip. So a frame that is at or below the tip and in no span is never named again, and an old snapshot errs only towards keeping. A missing tip means either "not yet" or "no more", and the birth tells which. Tips are deleted only while unchanged, and a span is added only as the tip moves (10). If a forced start takes the ledger back to one member's copy, that member has dropped nothing that its copy names.
 
-**Lost disks.** A frame is on a majority, so a minority of lost disks leaves a copy. Members compare what they hold twice a second, and fill their gaps. An empty or old member has restored all that it may have confirmed before it votes (11), and that includes a frame whose tip is still on its way.
+**Lost disks.** A frame is on a majority, so a minority of lost disks leaves a copy. Members compare what they hold twice a second, and fill their gaps. An empty or old member has restored all that it may have confirmed before it votes (11), and that includes a frame whose tip is still on its way: by the time of that listing, such a frame has its majority or never will (3). A member that only restarts may vote at once, but is not shown as `running` until it has done the same.
 
 ### What it does not promise
 
-A lone survivor of a forced start may have a tip whose frame it never received, since the majorities for the two writes can differ. The shards whose spans cover that frame then wait. They are never read with a hole.
+A lone survivor of a forced start may have a tip whose frame it never received, since the majorities for the two writes can differ. The shards whose spans cover that frame then wait. They are never read with a hole. `stoker ledger give-up-frames` cuts each of their logs before the first lost frame, with the nodes stopped. It is not automatic, since another member's disk may still turn up.
 
 ### What differs from the first sketch
 
@@ -59,3 +61,86 @@ A lone survivor of a forced start may have a tip whose frame it never received, 
 | An heir puts `closed/LOG` | It deletes `open/HOST` | A `closed` key could never be deleted, since a paused host might still wake. An heir also knows the host from the head, and not its log |
 | A chain of hashes names the history | A name has one content | Giving a log up costs one transaction, so no number need be used twice |
 | A take adds a source to the head, and the tip has a low mark for idle shards | A shard adds its span with its first piece, under a key of its own | An idle shard has no span, so it pins nothing. Heads keep their format, and members need not decode them |
+
+### What a second reader broke
+
+The first draft of this argument was attacked on paper before the code ran. Fencing and landing once held. These did not, and the rules above have the repairs.
+
+| Hole | Repair |
+|---|---|
+| A confirmation outlives its disk: a host is paused with one in hand, that member is emptied and copies too early, and the host then counts it | Confirmations count for two seconds, and a returning member waits that long |
+| Revisions go back after a start alone, so a member of the old history would confirm a frame and then drop it as "born and forgotten" | A birth names its founding |
+| Only a member that had copied the ledger was made to wait, so an operator could empty the next while another still lacked frames | `running` and `ledger replace` wait for frames after every start |
+| A forced start could leave every busy shard waiting for ever | `give-up-frames` |
+| Backups had no pin, a shard that was let go had an endless span, and a trim could erase a span that had grown since it was queued | Rules 9, 5 and 8 |
+
+## Measured
+
+`benchmarks/log_load.py` drives three real members with the hosts' own committers, at a full cell's 7,000 records of 3.2 KB a second from 24 hosts. It has no sessions, blobs or TLS, and the members share one disk and talk over loopback. It imitates a member's memory by paging etcd's file out beyond a limit, and by killing an etcd whose heap passes it. That is harsher than a kernel, which would stall first.
+
+These are ranges over three runs of each log, taken in turn on an idle machine of 32 cores, with etcd 3.5.16:
+
+    python benchmarks/log_load.py LOG --processes 8 --memory-gb 3 --warm 50 --steady 60 \
+        --starved 40 --patience 40 --heirs 23 --faults away starved empty
+
+| | Keys | Frames | Target |
+|---|---|---|---|
+| etcd's file | 1.8 GB | **0.12 GB** | 0.15 GB |
+| Time in passes of compaction | 34 to 39% | **20%** | 20% |
+| Commit p50 | 9.8 to 18 ms | **7.2 to 7.6 ms** | no worse |
+| Commit p99 | 117 to 1,472 ms | **18 to 24 ms** | a third less |
+| Cores of the leader and of a follower, with the frame server's 0.27 | 1.5 and 0.95 | 1.3 and 0.75 | |
+| Resident memory of a member | 2.3 to 2.9 GB | 0.39 GB | |
+| Written to a member's disk | 80 MB/s | 33 MB/s | The records are 22 MB/s |
+| Frames on a member's disk | | 1.5 GB | |
+| Away for 40 s: back in | **not in 40 s** | **11.4 to 12.5 s**, with no blobs | 15 s, with blobs |
+| Commit p99 while it is away, and while it returns | 89 to 372 ms, and 2 to 14 s | 46 to 65 ms, and 37 to 41 ms | |
+| A follower's etcd and frame server at 0.1 core each: commit p99 | the cell had collapsed | 48 to 67 ms | |
+| Its lag after 40 s, and its return once released | | 53,000 to 61,000 entries, and 1.3 to 1.7 s | bounded |
+| An empty member: back in | | 9.5 to 9.8 s | |
+| 23 heirs read one host's logs, 22 MB | 0.32 to 0.40 s | **1.05 to 1.18 s** | |
+
+"Back" means that it votes, has applied the log, serves clients and has its frames. The first two runs of keys waited for the machine's CPU for 210 and 59 s in all, and no other run for over 2 s. The third had the best steady figures of keys.
+
+**The collapse is reproduced.** With keys, the returning member never came back, etcds were killed for memory 4 to 13 times in a run, and by the end the cell had all but stopped. So the later faults have no separate figures for keys. With frames, no run lost throughput in any phase.
+
+**The limits.** An append and its sync take 0.6 ms at the median on the development machine's disk, and 1.4 to 2.2 ms at p99. A commit needs two syncs in a row, so about 1.2 ms is its floor. Most of the measured 7 ms is probably the queue of 24 hosts on one tick, three to a process, and I did not break it down. A member that was away for 40 s lacks 0.9 GB, and 12 s for that is 75 MB/s. That is far from a disk's limit, and includes its start, reading its old files and the wait of rule 11.
+
+**Heirs read more slowly than with keys**, and while they did, commits took 45 to 57 ms at the median. A frame has three pieces, and a server reads and checks all of it for any one.
+
+## Tried, and not kept
+
+These were single runs at half the load, on four cores of a busy machine, so they show only large effects.
+
+| Option | Result |
+|---|---|
+| Appends and syncs in a thread | The frame server took 0.26 cores, and much of its time in the kernel went to handing the interpreter over. Blocking the loop, with plain protocols in place of streams, made it 0.18. I did not measure those two apart |
+| Allocating a file ahead, or writing over an old one | A sync of 30 KB took 0.5 or 0.4 ms in place of 0.6. Old files would also keep deleted sessions' bytes |
+| etcd's catch-up window of 150,000 entries | A return took 7.0 s in place of 8.3, with a p99 of 51 ms in place of 58, and each etcd had 430 MB resident in place of 190. While the file is small, its copy is cheap. The window would also hold 1.5 GB whenever commits fall back to keys. Try `--window` again with a million rows |
+| Serving heirs in slices of 32 frames, one at a time, and asking a second member after 0.3 s in place of 0.1 | At 0.3 of the load, commits' p99 during the read fell from 54 to 69 ms to 31 to 43. Their median stayed near 17 ms, and the read took 0.7 to 0.8 s in place of 0.5. The work itself must shrink |
+| Restarting a member that is far behind | Not built, since it would read the same backlog from its log. Instead one that is 100,000 entries behind copies the ledger. At 0.02 core that happened after 100 s, and it voted again 10 s later. But its new etcd was no longer starved, so the cycle of a member that stays starved is untested |
+| Taking the log's bytes out of the ledger's quota | Not done, on purpose. Any of them may become keys, and the same reserve leaves the frames their room on the disk |
+| Head guards on every piece, in place of `open/HOST` | On paper. It needs no closing, but a transaction holds only 100 guards, so a slow round would spill to keys just when etcd is slow |
+
+I had expected a starved follower to stay level, as it did in a stand-alone load. At 0.1 core it applies only 900 to 1,100 of 2,460 entries a second. The rate of tips is what limits it.
+
+## Tests
+
+`tests/frames` has real hosts and members: from keys to frames and back under load, a backup, the loss of all three disks in turn, and a forced start with a cut. `tests/sim/framed.py` keeps its own account of the log, and checks each rule against it. `tests/sim/test_frames.py` breaks eight safeguards, and a checker catches each.
+
+`python -m tests.sim.campaign --frames` has run 320 seeds, and 48 with `--moves`, while the code changed. None lost a frame. The check of heirs' reads came after those runs. Several failures were faults of the new checkers, which were mended, and two were left. In one, a node that had been cut off kept stale steps for 12 s, where the trial allows 6, and I did not find why. In the other, a child agent noted a start time that had not committed, and nothing outside it saw that time.
+
+With the switch on by default, `tests/faults` and the tests of cells and commands that I ran passed, but for one: its simulated ledger has no frame servers, so its hosts warn of that.
+
+`tests/formats/upgrade_trial.py` took a real cluster of format 5 straight to frames under load, hosts first and then members, and then killed a host. All 4,560 turns were right. I left out its `withdrawn` sessions, which format 5 already refuses.
+
+## What is left
+
+1. **Many machines.** Nothing here has run with real network delay, blobs and TLS at full size. Run `real-size` with `--set cluster.frame_log=true`, with a leader away and a member emptied. A round now has two round trips in a row, and may overrun a tick of 10 ms. If so, append the next frame while the last tip is still on its way.
+2. **Steps' overhead and short steps under `peak`**, with both logs. My one attempt ran out of time, so the table has only commits' latency.
+3. **The audit** has no option for frames. One run of its ledger profile passed with the switch patched in. Forced starts and cells have not been audited, and `tests/ledger/test_power_cut.py` drops only etcd's unsynced writes, so frames meet that fault only in the simulator.
+4. **The rate of tips**, for a starved member: a longer tick, or combining hosts' tips. A log that needs no tips has not been measured beside them.
+5. **Heirs' reads.** Give each piece its own offset and checksum, so that a server reads only what is asked for. A host with a thousand shards will suffer most, since each batch of 128 reads most of its frames.
+6. **A shard that is damaged, or sealed for a cell that is down,** keeps the files with its last minute of frames until it is repaired or has moved. That includes other sessions' bytes. Only shards that run copy their pieces to keys.
+7. **Metrics** for the frame servers, and a test of `ledger replace` with frames.
+8. **Turning it on.** The simulator's default weather then needs frame servers, or no warning without them. After that, `_has_laggard` serves only the fall-back to keys.
