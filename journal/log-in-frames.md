@@ -137,7 +137,7 @@ With the switch on by default, `tests/faults` and the tests of cells and command
 ## What is left
 
 1. **Many machines.** Nothing here has run with real network delay, blobs and TLS at full size. Run `real-size` with `--set cluster.frame_log=true`, with a leader away and a member emptied. A round now has two round trips in a row, and may overrun a tick of 10 ms. If so, append the next frame while the last tip is still on its way.
-2. **Steps' overhead and short steps under `peak`**, with both logs. My one attempt ran out of time, so the table has only commits' latency.
+2. **Steps' overhead and short steps under `peak`**, at full size on a quiet machine. My attempt at that ran out of time. At a tenth of `peak`, in one run of each log on four cores of a busy machine, **frames were slower**: an overhead of 16.5 ms at the median and 50 at p99, beside 14.4 and 43 with keys. Short steps were 1.74 with both. A light load pays for the second sync and gains nothing, so the target of no worse at the median may need keys while a cell is quiet.
 3. **The audit** has no option for frames. One run of its ledger profile passed with the switch patched in. Forced starts and cells have not been audited, and `tests/ledger/test_power_cut.py` drops only etcd's unsynced writes, so frames meet that fault only in the simulator.
 4. **The rate of tips**, for a starved member: a longer tick, or combining hosts' tips. A log that needs no tips has not been measured beside them.
 5. **Heirs' reads.** Give each piece its own offset and checksum, so that a server reads only what is asked for. A host with a thousand shards will suffer most, since each batch of 128 reads most of its frames.
