@@ -48,9 +48,9 @@ So a restart was never slow. What it gained is its bytes, its cache and its obje
 
 The first version took the offer and ended the rest in one record. So new code that returned at once ended a waiting session, which the same deploy under the old version's name would have parked. `History.moved_at_rest` now holds such a run to the same trial.
 
-## Months in twenty minutes
+## Months in ten minutes
 
-`benchmarks/conversations/months.py` ran one conversation with a workspace for 2,000 turns on two hosts, through 20 deploys that changed its calls, a bad deploy with its rollback, and 25 kills. Every reply, file and event was right. Its blobs reached 308 MB, though: each turn rewrites a file of up to 2 MB, and the run replaces its hosts before their first sweep.
+`benchmarks/conversations/months.py` ran one conversation with a workspace for 2,000 turns on two hosts, through 20 deploys that changed its calls, a bad deploy with its rollback, and 25 kills. Every reply, file and event was right, in both of two runs. Storage is bounded only by how often hosts sweep. Each turn rewrites a file of up to 2 MB, and the run replaces its hosts before their first sweep, so its blobs reached 308 MB in a run of 18 minutes and 519 MB in one of 10. Three minutes after the second, they were 2.3 MB.
 
 ## Options that lost
 
