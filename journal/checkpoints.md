@@ -41,13 +41,35 @@ A fingerprint has room for only eight kinds of call, so a drop's has a method's 
 
 ## Measured
 
-`benchmarks/checkpoints.py`, on 3,000 files of 60 MB, with three ledger members and everything on three cores of a busy machine. A checkpoint took 20 ms and a rewind of 21 changes 0.18 s, against a target of 0.1 s. One fork took 0.58 s and stored 188 bytes. Twelve at once took 13 s, against a target of 1 s.
+`benchmarks/checkpoints.py`, on 3,000 files of 60 MB, with three ledger members and everything on three shared cores. The machine's load was 25 to 45, and changed between runs. Every fork and rewind was checked against a hash of all its files.
+
+| Medians | As first built | With turns, two runs | Target |
+|---|---|---|---|
+| A checkpoint | 20 ms | 27 and 27 ms | |
+| A rewind of 21 changes | 0.18 s | 0.21 and 0.17 s | 0.1 s |
+| One fork, with its first command | 0.58 s | 0.88 and 0.80 s | |
+| Twelve at once | 13.3 s | 12.2 and 9.2 s | 1 s |
+| Stored by each | 188 bytes | 190 and 188 | 10 KB |
+
+**So the bytes meet their target, and the times do not.** The first command after a rewind takes another 0.14 s, since its container is new. A fork of 1 GB was not measured.
+
+**Large unpacks take turns** (`MANY_PATHS`). Twelve forks took twice as long as twelve single ones. Each is unpacked by a thread of the sandbox's node, with about ten short system calls for each file, and the interpreter's lock changes hands at each. The runs above are too noisy to show the gain, so I timed the unpacking alone, alternately, with blobs in memory:
+
+| Twelve unpacks | s | CPU, s |
+|---|---|---|
+| All at once | 7.4 and 8.4 | 11.2 and 12.7 |
+| In turns | 5.0 and 4.8 | 5.1 and 4.8 |
+| Twelve of `cp -a` at once, one run | 1.3 | |
+
+The cost is that a restore of over 500 paths can wait for a part of a much larger one. A lone fork never waits, so I put its slower time down to the load, but did not confirm that. Even `cp` misses 1 s on these cores, so no design that copies the files can meet the target here.
+
+My first benchmark reported wrong hashes. It had made `/tmp` readable, which makes a workspace count that disk as its memory and stop its commands. It now checks how each command ended.
 
 ## What is left
 
 In order:
 
-1. **Faster forks.** Each is unpacked in full, by a thread of the sandbox's node.
+1. **Faster forks.** Unpacking in other processes could approach `cp`, which is four times faster. The target needs more: overlays, or idle copies of the base that are switched to a fork as a rewind does. A rewind restarts its object's process, and its time has not been broken down.
 2. **Other sessions.** `refusal_of` in `host/core/checkpoints.py` refuses their values. There the host should ask the owner for the blobs' names, [link them](blob-links.md), and commit the links before it sends the rewind. `still_needed` must then read links' names. A rehearsal has one session, whose id is always the same.
 3. **Names that move**, such as a session's "main", which a template or a client could name. `Kept` with a manifest already sets a name, and nothing proposes one yet.
 4. **Reading from outside.** Until then a failed session's checkpoints are kept, but nothing can read them.

@@ -1,12 +1,19 @@
 """A workspace's checkpoints on real processes, and what a rewind does to its disk."""
 
 import asyncio
+import os
+from pathlib import Path
 
 import stoker
+from stoker.blobs.memory import MemoryBlobs
+from stoker.blobs.names import layer_prefix
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
+from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.testing import Rehearsal
+from stoker.workspace.directory import MANY_PATHS, DurableDirectory, on_the_spot
+from stoker.workspace.folders import path_for
 from tests.workspace import forks_app
 
 FILL = (
@@ -54,3 +61,27 @@ async def test_real_workspaces_fork_rewind_and_survive_the_loss_of_everything(tm
 def test_a_class_keeps_its_own_methods_of_those_names():
     result = Rehearsal(forks_app.app, "with_its_own").result
     assert result == ["its checkpoint", "its rewind", "its fork"]
+
+
+async def test_large_forks_take_turns_and_a_small_rewind_does_not_wait(tmp_path):
+    blobs, turn, roots = MemoryBlobs(), asyncio.Lock(), []
+    first, fork = (
+        DurableDirectory(
+            path_for(str(tmp_path)), stoker.Directory(), blobs, 0, on_the_spot, bulk_turn=turn
+        )
+        for _ in range(2)
+    )
+    await first.prepare("")
+    for number, names in enumerate([range(MANY_PATHS + 1), ["extra"]]):
+        for name in names:
+            Path(first.path, str(name)).touch()  # noqa: ASYNC240
+        await first.save(result := Result(OK, b"", Timing()), layer_prefix("", 0, number))
+        roots.append(manifest_in(result.state_version))
+        assert first.resume(roots[-1])
+    async with turn:
+        forking = asyncio.create_task(fork.rewind("", roots[1]))
+        await asyncio.wait_for(first.rewind(roots[1], roots[0]), 60)
+        assert not (await asyncio.wait([forking], timeout=0.2))[0]
+    await forking
+    assert [len(os.listdir(each.path)) - MANY_PATHS for each in (first, fork)] == [1, 2]
+    await asyncio.gather(first.remove(), fork.remove())

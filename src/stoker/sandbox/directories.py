@@ -103,7 +103,7 @@ class Directories:
         self._tasks: set[asyncio.Task[None]] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """A lock for each path. A job is reported stopped at once, while its copying goes on."""
-        self._room = Headroom()
+        self._room, self._bulk_turn = Headroom(), asyncio.Lock()
         self.save_room = SaveRoom()
 
     # What the sandbox state asks for.
@@ -128,6 +128,7 @@ class Directories:
                 self._offload,
                 rules or LOOP_RULES,
                 lineage,
+                self._bulk_turn,
             )
             held = self._held[target.object] = _Held(files, owner)
         held.job, held.owner, job.directory = job, owner, held.files.path

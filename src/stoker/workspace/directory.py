@@ -16,7 +16,7 @@ from collections.abc import (
     Generator,
     Iterable,
 )
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, nullcontext
 from itertools import chain
 from math import inf
 from typing import Any, NamedTuple, Protocol, TypeVar
@@ -41,6 +41,9 @@ from stoker.workspace.watching import mapped_inodes, open_inodes
 T = TypeVar("T")
 
 PACKS_AT_ONCE = 3
+MANY_PATHS = 500
+"""Directories that put back more take turns. Threads that each make many short system calls pass
+the interpreter's lock about at each, and end later than if they had gone one by one."""
 DEAD_FACTOR = 1.25
 """A save that has no room replaces all the layers, if they would hold this many times its files."""
 ROUNDS_MAX = 3
@@ -92,7 +95,10 @@ class DurableDirectory:
         offload: RunInThread,
         rules: int = LOOP_RULES,
         lineage: str = "",
+        bulk_turn: asyncio.Lock | None = None,
     ) -> None:
+        """The directories of one process share their `bulk_turn`."""
+        self._bulk_turn = bulk_turn or asyncio.Lock()
         self.path = os.path.join(path, TOP.decode())
         self._shard = shard
         """No name that is stored has it, since a restore of the cluster may change it."""
@@ -127,14 +133,19 @@ class DurableDirectory:
             await self._begin_afresh(root)
         self._sound = False
         try:
-            unpacker = await self._offload(self._clear)
+            unpacker = await self._put_back(self._clear)
         except TooLarge:  # A failed call has left more than a scan takes in.
             await self._begin_afresh(root)
-            unpacker = await self._offload(self._clear)
+            unpacker = await self._put_back(self._clear)
         if unpacker:
             await self._fill(unpacker)
-            await self._offload(self._finish, unpacker)
+            await self._put_back(self._finish, unpacker)
         self._sound = True
+
+    async def _put_back(self, work: Callable[..., T], /, *args: Any) -> T:
+        """One part of `prepare`. No turn is held while the blob store is awaited."""
+        async with self._bulk_turn if len(self._dirty) > MANY_PATHS else nullcontext():
+            return await self._offload(work, *args)
 
     async def rewind(self, old_root: str, root: str) -> None:
         """As `prepare`, for files that were of `old_root`. It touches only what differs."""
@@ -259,7 +270,7 @@ class DurableDirectory:
         async def fill(pack: str | int) -> None:
             blob = await self._get([pack]) if isinstance(pack, str) else []
             async with turn:
-                await self._offload(unpacker.fill, pack, *blob)
+                await self._put_back(unpacker.fill, pack, *blob)
 
         async with _pipeline() as start:
             for pack in unpacker.uses:
