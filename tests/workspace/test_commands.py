@@ -292,3 +292,8 @@ async def test_the_shells_own_traps_do_not_let_the_rest_of_a_stopped_line_run(wo
     await box.shell("touch a; trap : INT TERM USR1")
     assert (await box.shell("(sleep 60; cp a b); rm a", timeout_s=0.5)).exit_code
     assert (await box.shell("ls")).text == "a\n"
+
+
+async def test_the_machines_own_tmp_is_not_counted_as_memory_when_it_is_shown(workspace):
+    box = workspace(readable=["/tmp"], memory_bytes=64 * MIB)
+    assert await box.run("sleep 0.5; echo done") == Output(0, "done\n")

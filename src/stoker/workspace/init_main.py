@@ -136,11 +136,16 @@ def _memory(pid: int, file: str, *fields: bytes) -> int:
     return 1024 * sum(int(line.split()[1]) for line in lines if line.startswith(fields))
 
 
+def _is_read_only(path: str) -> bool:
+    return bool(os.statvfs(path).f_flag & os.ST_RDONLY)
+
+
 def _limit_passed(processes: int, memory_bytes: int) -> str:
     pids = list(_descendants())
     if sum(len(_threads(pid)) for pid in pids) > processes:
         return "processes"
-    scratch = ("/tmp", "/dev/shm") if _CONFINED else ()
+    # One that is read-only is the machine's, shown in place of the workspace's own.
+    scratch = [each for each in ("/tmp", "/dev/shm") if _CONFINED and not _is_read_only(each)]
     for each in map(os.statvfs, scratch):
         memory_bytes -= (each.f_blocks - each.f_bfree) * each.f_frsize
     files = {file.st_ino: file.st_blocks * 512 for pid in pids for file in _memory_files(pid)}
