@@ -63,7 +63,7 @@ A fingerprint has room for only eight kinds of call, so a drop's has a method's 
 
 The cost is that a restore of over 500 paths can wait for a part of a much larger one. A lone fork never waits, so I put its slower time down to the load, but did not confirm that. Even `cp` misses 1 s on these cores, so no design that copies the files can meet the target here.
 
-My first benchmark reported wrong hashes. It had made `/tmp` readable, which makes a workspace count that disk as its memory and stop its commands. It now checks how each command ended.
+My first benchmark reported wrong hashes. It had made `/tmp` readable, which then made a workspace count that disk as its memory and stop its commands. That bug is fixed, and the benchmark now checks how each command ended.
 
 ## What is left
 

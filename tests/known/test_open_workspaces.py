@@ -1,9 +1,6 @@
 """Open bugs of workspaces and durable directories."""
 # ruff: noqa: F811
 
-import os
-import tempfile
-
 import pytest
 
 from tests.workspace.test_commands import workspace  # noqa: F401
@@ -33,12 +30,3 @@ async def test_the_shell_keeps_where_its_output_goes(workspace):
     box = workspace()
     await box.shell("exec >log")
     assert not (await box.shell("echo for the log")).text
-
-
-@known("the check of memory asks how full /tmp is, and that is then the machine's own")
-async def test_a_readable_tmp_does_not_count_as_the_workspaces_memory(workspace):
-    size = 64 << 20
-    with tempfile.TemporaryFile(dir="/tmp") as ballast:
-        os.posix_fallocate(ballast.fileno(), 0, 2 * size)
-        box = workspace(readable=["/tmp"], memory_bytes=size)
-        assert not (await box.run("sleep 2")).stopped
