@@ -68,3 +68,35 @@ All are single runs in the rig, on seed 1.
 - **Dividing prices by how far a tenant is over its share.** In a general overload most large tenants are, so a small tenant's step bought a server of 27 requests while the others queued. Only a tenant that floods the pool is marked down now.
 - **Refreshing in a store.** No engine can delete an ended chat, so those push out idle users' contexts. Each controller keeps a picture of its own part of the store, and refreshes as before. On the trace, lost contexts fell from 41% to 13% of the tail's lost time, but the p99 did not improve (6.2 against 5.9). On `gpu-prefixes`, prefill fell from 1.25 to 1.21 times the need.
 - **A short drain shows false stalls.** A reply that is still running when a run ends counts as in service only for its time alone, so a very long one shows as a stall of minutes, under any policy.
+
+## Results
+
+[The benchmarks](../docs/policy-benchmarks.md#with-a-shared-store) have the tables, with what each mechanism earns. I tuned on seeds 1 to 3, and in the model on seeds up to 34. The changes to admission and `SERIAL_BASE` also followed from first runs on seeds 7501 to 7503, so those seeds are not quite untouched. Their constants were chosen in the model. These are the runs at scale 0.04, as slowdown p99 for `aware` and then the peer, with a drain of 1,000 s unless another is named:
+
+| | 7501 | 7502 | 7503 |
+|---|---|---|---|
+| `gpu-trace`, disks | 3.27 / 5.95 | 3.63 / 5.12 | 3.41 / 5.27 |
+| `gpu-trace`, memory | 4.06 / 7.34 | 4.10 / 6.21 | 4.50 / 6.94 |
+| `gpu-prefixes`, memory | 4.58* | 4.59* / 6.39 | 4.54 (3,000 s) / 6.77 |
+| `gpu-peak`, memory | 2.38* | 2.24* / 2.63 | 2.26 (1,800 s) |
+
+\* Before the last changes, which bounded each pause. On seed 7501, also before pools with a store filled their memory. On seed 7502 about 1% of the turns were unfinished, and one of `gpu-peak`'s showed a false stall of 454 s.
+
+The peer had `host_cache_hit_weight=1` and `decode_active_request_weight=30`, and no `chunk_tokens`. The table of mechanisms on `gpu-prefixes` has 1,000 s of warm-up, a window of 1,400 s and a drain of 500 s.
+
+- **The whole simulator,** on seed 7502 and 8 servers, before `SERIAL_BASE`: `gpu-prefixes` gave 4.86, with 6,038 pauses, and `gpu-trace` 5.25. No promise was broken and no step ran twice.
+- **Real processes,** `gpu-prefixes` on 4 servers at three times real speed: the store was found, 844 results were paused, and no promise was broken. The machine was too busy, so the run fell behind its clock and its times show nothing.
+- **The two drawn scenarios of the 30 that have a store:** 60925 went from 2.19 to 2.07, and 60935 from 3.57 to 2.45, with its longest stall up from 29 to 91 s.
+- **Lanes:** `peak` at scale 0.01 gave the same figures with prices on and off. With no store, the only change is the probes, and the trace on 8 servers gave 8.3 with them and 8.6 without.
+- **CPU:** a step in a pool with no prices costs about as many bytecodes as before. A priced step was not measured. Most of them change server, so their hosts send the whole chat.
+
+**The limit.** The model gives 3.0, 3.2 and 1.8 if each turn's future is known. Its bound for any scheduler, with free moves and no recomputing, is 1.25, 1.5 and 1.2. The fan-outs already use about 87% of the servers' time, so little is left for lightly loaded servers.
+
+## What is left
+
+1. **Moving a reply that is under way.** It is not built. The model gives it 11% on `gpu-peak`, which is what that scenario lacks, and 6% elsewhere. `Tariff.review` already knows each reply's tokens and price, and could call `cheaper_peer` after every 300 tokens. The controller would abort the request, and offer the step with its token ids. Replies with tool calls need a parser that matches the engine's.
+2. **Measure** `gpu-peak` under `--sim`, a valid run on real processes, `gpu-measured`, several tenants with weights on a store, 32 hosts, and a priced step's CPU. None of these has been run.
+3. **Cold crowds on the trace.** A sliced prompt of minutes counts as a stall, and brief first turns wait at admission.
+4. **Pools with no store,** above. Only then can `Placement.chat` and `moves.py` go.
+5. **Probes through the gateway,** where no agent makes two calls.
+6. **Placement by shared prefix,** once a GPU has shown the saving. See [kv-router.md](kv-router.md#what-could-not-be-run).
