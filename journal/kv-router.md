@@ -18,7 +18,7 @@ I read `worker_logit` in `lib/kv-router/src/scheduling/selector.rs` of Dynamo's 
 
 `ai-dynamo-runtime` 1.8.0 installs from PyPI with no GPU, and its `SelectionService` runs in the caller's process, at about 0.2 ms a choice. `experiments/peers/dynamo_router.py` makes it a policy for the rig. It gets no cache events, since the stand-ins send none, so it predicts caches as an LRU. Dynamo's HTTP front end, which needs its own workers, was not run.
 
-On `gpu-trace` with a store on disks (8 servers, seed 1), it gave a p99 of 8.4 with its defaults. `kv-router` gave 7.3 with the options below, so the imitation is the stronger peer, and it is the one that the tables use.
+On `gpu-trace` with a store on disks (8 servers, seed 1), it gave a p99 of 8.4 with its defaults. `kv-router` gave 7.3 with the options below. The tables use it, and Dynamo's own was not tuned.
 
 ## Giving it its best
 

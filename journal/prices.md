@@ -82,12 +82,12 @@ All are single runs in the rig, on seed 1.
 
 \* Before the last changes, which bounded each pause. On seed 7501, also before pools with a store filled their memory. On seed 7502 about 1% of the turns were unfinished, and one of `gpu-peak`'s showed a false stall of 454 s.
 
-The peer had `host_cache_hit_weight=1` and `decode_active_request_weight=30`, and no `chunk_tokens`. The table of mechanisms on `gpu-prefixes` has 1,000 s of warm-up, a window of 1,400 s and a drain of 500 s.
+The peer had `host_cache_hit_weight=1` and `decode_active_request_weight=30`, and no `chunk_tokens`. On the trace it did better with `prefill_load_scale=10`, `host_cache_hit_weight=0.95`, `decode_active_request_weight=16` and `chunk_tokens=512`: 5.19, 4.54, 4.91 with disks, and 7.27, 5.72, 6.62 in memory. The benchmarks show those. The table of mechanisms on `gpu-prefixes` has 1,000 s of warm-up, a window of 1,400 s and a drain of 500 s.
 
 - **The whole simulator,** on seed 7502 and 8 servers, before `SERIAL_BASE`: `gpu-prefixes` gave 4.86, with 6,038 pauses, and `gpu-trace` 5.25. No promise was broken and no step ran twice.
 - **Real processes,** `gpu-prefixes` on 4 servers at three times real speed: the store was found, 844 results were paused, and no promise was broken. The machine was too busy, so the run fell behind its clock and its times show nothing.
 - **The two drawn scenarios of the 30 that have a store:** 60925 went from 2.19 to 2.07, and 60935 from 3.57 to 2.45, with its longest stall up from 29 to 91 s.
-- **Lanes:** `peak` at scale 0.01 gave the same figures with prices on and off. With no store, the only change is the probes, and the trace on 8 servers gave 8.3 with them and 8.6 without.
+- **Lanes:** `peak` and `shared-prefixes` at scale 0.01 gave the same figures with prices on and off. The second had a p99 of 6.5, nearly all of it at admission. With no store, the only change is the probes, and the trace on 8 servers gave 8.3 with them and 8.6 without.
 - **CPU:** a step in a pool with no prices costs about as many bytecodes as before. A priced step was not measured. Most of them change server, so their hosts send the whole chat.
 
 **The limit.** The model gives 3.0, 3.2 and 1.8 if each turn's future is known. Its bound for any scheduler, with free moves and no recomputing, is 1.25, 1.5 and 1.2. The fan-outs already use about 87% of the servers' time, so little is left for lightly loaded servers.
