@@ -23,10 +23,26 @@ A host that is slow, or cannot serve, hands over at once, since its sessions gai
 | Send the heir a snapshot of the running agent | Coroutines cannot be copied |
 | Smaller rounds | One shard is the least, and one framework session can take seconds alone |
 
+## What it gained
+
+One of two hosts was drained, on real processes. The heir and its workers had one core, on a machine that others were using. A wait is the time from the end of an agent's step to the start of its next. Each figure is from one run.
+
+| Sessions | Longest wait, s: off | On | The drain, s: off | On | CPU of the heir's workers, s: off | On |
+|---|---|---|---|---|---|---|
+| 6 in the OpenAI Agents SDK, 150 rounds each | 12.6 | 1.5 | 1.0 | 18.8 | 12.7 | 17.1 |
+| 16 of 2 MB, each with five children | 1.5 | 0.40 | 2.8 | 2.7 | 1.1 | 1.1 |
+
+Every early run was used, no step ran twice, and every answer was right. The target of 0.3 s is missed. The framework's agents kept working during their early replays, so the heir had more to replay. I did not trace the waits that remain. Forty seeds of the simulated fault trials passed with it on, with 226 early runs.
+
 ## What is left
 
-- Measure it on real processes.
+- Measure it under `production-mixed`, and on more than two hosts.
+- An early run is not fed while it waits, so the longer a shard takes to prepare, the more is left for the takeover. A second pass before `prepared` should shorten that.
 - Run the fault tests on real processes with it on, which needs a key for it in scenarios. The simulator's executor has no workers, so its trials (`python -m tests.sim.campaign --early`) cover offers and early reads, and not the reuse of runs. `tests/execution/test_early_replays.py` covers that.
 - The takeover still reads and decodes each history again, and the core still takes one event for each entry. Both grow with the session.
 - A drain takes longer, since its replays now come first. SIGTERM allows 25 s, which is less than an offer's 60 s.
 - A lost host gains nothing. A standby could be an early run that is fed from the log every second.
+
+## Noticing a killed host at once
+
+`experiments/refused_hosts.patch` applies to 717b71cb, with its tests, docs and journal entry. A host whose port refuses connections is replaced after one missed heartbeat, where it now takes 1 s. With it, the longest wait after a kill was 0.50 s, in one run of eight small sessions on real processes. It moves the timing of every test that kills a host. About half of those have run with it, and none failed. Run the whole suite with it, and then apply it.

@@ -1,6 +1,7 @@
 """A viewer gets every word of an attempt once, whenever it comes and whatever fails."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import patch
 
 import pytest
@@ -12,7 +13,7 @@ from stoker.protocol import requests as rq
 from tests.cells.test_tokens import OPERATORS, endings, send
 from tests.host.rig import crash_hosts
 from tests.host.test_deposed import id_on
-from tests.live.rig import WORD_S, Viewer, reply_to, simulated
+from tests.live.rig import WORD_S, Viewer, go_unwatched, reply_to, simulated
 
 MIXED = [[40, 6, 60, 3, 30], [100, 30], [5] * 20]
 
@@ -59,35 +60,54 @@ async def test_a_late_viewer_gets_the_calls_under_way_from_their_start(c):
 
 
 @simulated(hosts=1)
-async def test_only_a_tenant_that_has_had_a_viewer_pays_for_streams(c):
+async def test_a_tenant_with_no_viewers_soon_stops_paying_for_streams(c, monkeypatch):
+    monkeypatch.setattr(live, "TENANT_WATCHES_S", live.ENDED_S + 10)
+
     async def is_streamed(tenant):
         session = await c.user.open("team", {"counts": [[2]]}, tenant=tenant)
         await session.send(True)
         await session.next_event()
         return c.requests[-1][1].on_text is not None
 
-    assert not await is_streamed("ann")
+    assert await is_streamed("ann") and await is_streamed("bob")
+    await asyncio.sleep(live.TENANT_WATCHES_S)
     await c.user.open("team", {"counts": []}, tenant="ann", stream=True)
     assert await is_streamed("ann") and not await is_streamed("bob")
-    await asyncio.sleep(live.TENANT_WATCHES_S)
+    await asyncio.sleep(live.TENANT_WATCHES_S + 1)
     assert not await is_streamed("ann") and not c.hosts["host-0"]._rt.live.audiences
 
 
-@pytest.mark.parametrize(
-    ("late_s", "timeout_s", "requests"), [(2, None, 2), (6, None, 1), (2, 9, 1)]
-)
-@simulated(hosts=3)
-async def test_an_unstreamed_call_is_repeated_only_if_that_loses_little(
-    c, late_s, timeout_s, requests
-):
-    session = await c.user.open("timed", {"seconds": timeout_s})
+@simulated(hosts=1)
+async def test_a_new_tenants_first_viewer_sees_a_reply_that_began_unwatched(c):
+    session = await c.user.open("team", {"counts": [[400]]})
     await session.send(True)
-    await asyncio.sleep(late_s)
+    await asyncio.sleep(10)
     viewer = Viewer(session)
-    await asyncio.sleep(0.5)
-    assert bool(viewer.texts) == (requests == 2)
+    await asyncio.sleep(0.2)
+    assert viewer.texts["0.1.0"].startswith("m0-0-0 ")
     await viewer.has_every_word_once()
-    assert len(c.requests) == requests
+    assert len(c.requests) == 1
+
+
+@simulated(hosts=1)
+async def test_a_reply_that_was_not_streamed_comes_whole_and_is_not_made_again(c, monkeypatch):
+    monkeypatch.setattr(live, "TENANT_WATCHES_S", 10)
+    await go_unwatched(c)
+    session = await c.user.open("team", {"counts": [[60]]})
+    await session.send(True)
+    await asyncio.sleep(1)
+    await Viewer(session).has_every_word_once()
+    assert len(c.requests) == 2 and c.requests[-1][1].on_text is None
+
+
+@simulated(hosts=1)
+async def test_few_calls_are_streamed_for_a_tenant_that_has_had_no_viewer(c, monkeypatch):
+    monkeypatch.setattr(live, "GUESSES_MAX", 3)
+    session = await c.user.open("team", {"counts": [[5]] * 8})
+    for _ in range(2):
+        await session.send(True)
+        await session.next_event()
+    assert sum(completion.on_text is not None for _, completion in c.requests) == 2 * 3
 
 
 @simulated(hosts=3)
@@ -143,7 +163,11 @@ async def test_every_word_comes_once_though_messages_are_lost_repeated_and_late(
     _, viewer = await watched(c, MIXED)
     c.weather.loss = c.weather.duplication = c.weather.reordering = 0.05
     c.weather.copying = True
-    await viewer.has_every_word_once()
+    await viewer.task
+    # Enough losses make a host send a call again. Only such a call may start over.
+    asked = Counter(reply_to(prompt) for prompt, _ in c.requests)
+    starts = Counter(viewer.texts[piece.future] for piece in viewer.pieces if not piece.offset)
+    assert sorted(viewer.texts.values()) == sorted(viewer.event.value) and starts <= asked
 
 
 @simulated(hosts=3)
@@ -223,3 +247,41 @@ async def test_a_reply_that_ends_just_as_its_shard_moves_is_shown_whole(c, fault
     else:
         c.kill("host-0")
     await viewer.has_every_word_once()
+
+
+@pytest.mark.parametrize("seed", range(3))
+@simulated(hosts=3)
+async def test_a_stop_that_reaches_a_new_owner_before_the_viewer_keeps_the_text(c, seed):
+    session = await c.user.open("stoppable", {"count": 200}, id=id_on(c, "host-0"))
+    viewer = Viewer(session)
+    await session.send(True)
+    await asyncio.sleep(2)
+    viewer.task.cancel()
+    c.kill("host-0")
+    await session.send(True)
+    assert (await session.next_event()).value[0].startswith(viewer.texts["0.1"])
+
+
+@simulated(hosts=3)
+async def test_a_tool_that_ends_in_a_takeover_is_shown_whole(c):
+    session = await c.user.open("builder", {"lines": 40}, id=id_on(c, "host-0"))
+    viewer = Viewer(session)
+    await session.send(True)
+    await asyncio.sleep(35 * WORD_S)
+    c.kill("host-0")
+    await viewer.task
+    assert viewer.texts["0.1"] == reply_to("line 40")
+
+
+@simulated(hosts=3)
+async def test_a_stop_keeps_the_text_though_its_host_dies_as_it_cancels(c):
+    session = await c.user.open("stoppable", {"count": 200}, id=id_on(c, "host-0"))
+    viewer = Viewer(session)
+    await session.send(True)
+    await asyncio.sleep(2)
+    c.hosts["host-0"]._rt._core._calls._withdraw = lambda *_: None
+    await session.send(True)
+    await asyncio.sleep(0.1)
+    c.kill("host-0")
+    await viewer.task
+    assert viewer.event.value[0]

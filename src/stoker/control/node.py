@@ -19,7 +19,6 @@ from stoker.control.effects import (
     SetAlarm,
     StartJob,
     StartWarm,
-    StreamJob,
 )
 from stoker.control.executors import ListingEngine, ModelServer, NodeSandboxes
 from stoker.control.first_lists import FirstLists
@@ -57,7 +56,7 @@ T = TypeVar("T")
 _TIMER_S = 0.001
 """Event loops round timers to this, so a nearer alarm would ring before its time."""
 REDRIVE_S = 2.0
-GATHER_S = 0.01
+GATHER_S = 0.005
 """After a stream's first piece, the pieces of all streams leave together, at most this often. Each
 write wakes a host, which costs more than the pieces do. See journal/gateway-direct-calls.md."""
 SURVEY_SLICE = 8
@@ -340,9 +339,6 @@ class InstanceNode:
                 else:
                     assert self._sandboxes is not None
                     self._sandboxes.abort(effect.run)
-            elif type(effect) is StreamJob:
-                if driver := self._drivers.get(effect.run.instance):
-                    self._guard(effect.run.instance, driver.stream, effect.run)
             elif type(effect) is Retain:
                 order = self._drivers[effect.instance].engine.order
                 self._guard(effect.instance, order, effect.orders)

@@ -103,7 +103,7 @@ class Directories:
         self._tasks: set[asyncio.Task[None]] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """A lock for each path. A job is reported stopped at once, while its copying goes on."""
-        self._room = Headroom()
+        self._room, self._bulk_turn = Headroom(), asyncio.Lock()
         self.save_room = SaveRoom()
 
     # What the sandbox state asks for.
@@ -111,7 +111,8 @@ class Directories:
     def begin(self, job: SandboxJob) -> None:
         if (target := job.invoke.target) is None or not (keeping := self._runner.keeping(job)):
             return self._runner.begin(job)
-        job.keeps, root = keeping.failures, manifest_in(target.state_version)
+        # A rewind that does not count is undone, since no later call could go on from it.
+        job.keeps, root = keeping.failures and not target.files, manifest_in(target.state_version)
         if keeping.directory is None:
             return self._runner.begin(job)
         run = job.run
@@ -127,6 +128,7 @@ class Directories:
                 self._offload,
                 rules or LOOP_RULES,
                 lineage,
+                self._bulk_turn,
             )
             held = self._held[target.object] = _Held(files, owner)
         held.job, held.owner, job.directory = job, owner, held.files.path
@@ -231,9 +233,7 @@ class Directories:
                 return self._finish(held, job, self._displaced(job))
         else:
             try:
-                await held.files.prepare(job.newer_files or root)
-                if job.newer_files:  # No host knows of their blobs, so no result may need them.
-                    await held.files.rebase(root)
+                await _put_back(held.files, job, root)
             except Exception as error:
                 await held.files.remove()
                 return self._finish(held, job, self._cannot_prepare(job, error))
@@ -345,6 +345,15 @@ class Directories:
         _keep_for(held, UNSAVED_IDLE_S if job.leaves_unsaved(result) else TIGHT_IDLE_S)
         result.timing.recompute_s += job.copied_s
         self._ended(job, result)
+
+
+async def _put_back(files: DurableDirectory, job: SandboxJob, root: str) -> None:
+    assert job.invoke.target is not None
+    if checkpoint := job.invoke.target.files:
+        return await files.rewind(root, checkpoint)
+    await files.prepare(job.newer_files or root)
+    if job.newer_files:  # No host knows of their blobs, so no result may need them.
+        await files.rebase(root)
 
 
 def _keep_for(held: _Held, seconds: float) -> None:

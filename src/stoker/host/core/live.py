@@ -14,7 +14,7 @@ from math import inf
 from msgspec import json
 
 from stoker.host.core.effects import Outbox, SendToNode, TextStirred
-from stoker.host.core.state import SENT, HostState, SessionState, ShardState, StepState
+from stoker.host.core.state import SENT, FutureState, HostState, SessionState, ShardState, StepState
 from stoker.host.storage.history import History
 from stoker.limits import SESSION_BYTES_MAX
 from stoker.protocol.deltas import Reasoning, ToolDelta, text_in
@@ -26,8 +26,11 @@ EVERY_AGENT = ""
 LINGER_S = 5.0
 """A viewer's choice outlasts its request by this long, which covers the time until its next."""
 TENANT_WATCHES_S = 600.0
-"""A reply can be shown from its start only if it is streamed from its start. So once a tenant has
-had a viewer, all its calls are streamed for this long. A tenant with no viewers pays nothing."""
+"""A reply can be shown from its start only if it is streamed from its start. So a tenant's calls
+are streamed for this long after its last viewer, and after its first call on this host."""
+GUESSES_MAX = 32
+"""The most streams at once for tenants that have had no viewer yet. Without this, a fleet that
+nobody watches would pay for streams just after each deploy, when it has the least to spare."""
 ENDED_S = 30.0
 """The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
 UNSENT_S = 1.0
@@ -72,8 +75,12 @@ class Audience:
     """For how long each choice holds."""
     calls: dict[str, LiveCall] = field(default_factory=dict)
     ended: deque[LiveCall] = field(default_factory=deque)
+    early: dict[str, tuple[int, LiveText]] = field(default_factory=dict)
+    """The attempts and texts of the calls that have yet to be replayed here, by future."""
     inherited: dict[str, bytes] = field(default_factory=dict)
     """The replies that the last owner committed just before it stopped, by future."""
+    taken_over_s: float = 0.0
+    """When either of those two was last added to."""
     expires_s: float = 0.0
 
     def wants(self, name: str, now: float) -> bool:
@@ -89,6 +96,8 @@ class LiveTexts:
         self.stirred: dict[Audience, None] = {}
         """Those whose viewers have text to come. The shell takes them."""
         self._tenants_until_s: dict[str, float] = {}
+        self._first_calls_s: dict[str, float] = {}
+        self._guesses: set[StepState] = set()
         self._asked_s: dict[LiveCall, float] = {}
         """The calls whose controllers have yet to answer a `Follow`."""
         self._expiries = deque[tuple[float, Audience, LiveCall | None]]()
@@ -125,12 +134,14 @@ class LiveTexts:
 
     def on_sending(self, step: StepState) -> tuple[bool, bool]:
         """Whether to stream the attempt, and whether it is watched."""
+        if not (step.chat or self._tenants_until_s or self.audiences):
+            return False, False
         if (caller := step.session.caller) is not None:
             return (caller.on_piece is not None,) * 2
         if self.audiences and (call := self._call(step)):
             self._asked_s.pop(call, None)
             return True, True
-        return self._may_be_watched(step.session), False
+        return self._may_be_watched(step.session) or self._guess(step), False
 
     def follow(self, step: StepState) -> None:
         """Ask for the text of a step that is under way, if it is watched and has not been."""
@@ -157,9 +168,24 @@ class LiveTexts:
             self._asked_s.pop(call, None)
         self._stir(audience)
 
+    def on_early(self, tokens: Tokens) -> None:
+        """After a takeover, a watched step's text comes before its agent has been replayed."""
+        uid, _, future = tokens.key.partition("/")
+        position = tokens.offset, tokens.digest
+        if tokens.is_oldest:
+            self.on_viewer(uid, "", (future.rpartition(".")[0],), 0)
+            self.audiences[uid].early[future] = tokens.attempt, LiveText(position)
+            self.audiences[uid].taken_over_s = self._state.now
+        audience = self.audiences.get(uid)
+        if audience and (early := audience.early.get(future)) and early[0] == tokens.attempt:
+            early[1].merge(position, tokens.text or "")
+
     def on_over(self, step: StepState, committed: bool) -> None:
         """Its outcome has committed, or else its session is leaving this host."""
+        if not (step.chat or self.audiences):
+            return
         session, result = step.session, step.result
+        self._guesses.discard(step)
         audience = self.audiences.get(session.uid)
         call = audience.calls.get(_future_of(step)) if audience else None
         if audience and call and call.step is step:
@@ -194,21 +220,24 @@ class LiveTexts:
                     replies[f"{path}.{entry.index}"] = bytes(entry.value)
         if replies:
             self._keep(audience := self._audience(history.opened.uid), None)
-            audience.inherited = replies
+            audience.inherited, audience.taken_over_s = replies, self._state.now
 
     def on_ending(self, session: SessionState) -> None:
         """An agent's journal is about to go, and with it a later owner's copy of its replies."""
         if self.audiences.get(session.uid) in self.stirred:
             self._outbox.append(TextStirred(is_urgent=True))
 
-    def partial_reply(self, step: StepState) -> bytes:
+    def partial_reply(self, future: FutureState) -> bytes:
         """What viewers have been shown of a model's reply, as a message, if it can be stored."""
-        session = step.session
+        session = future.owner.session
         audience = self.audiences.get(session.uid)
-        call = audience.calls.get(_future_of(step)) if audience else None
-        if not (call and call.text and step.chat) or session.is_gateway:
+        if audience is None or future.call.chat is None or session.is_gateway:
             return b""
-        parts = [part for part in call.text.parts() if not isinstance(part, ToolDelta)]
+        id = f"{future.owner.start.agent}.{future.call.index}"
+        call, early = audience.calls.get(id), audience.early.pop(id, (0, None))
+        if (text := call.text if call else early[1]) is None:
+            return b""
+        parts = [part for part in text.parts() if not isinstance(part, ToolDelta)]
         said = {it.field if isinstance(it, Reasoning) else "content": text_in(it) for it in parts}
         size = len(message := json.encode(said))
         has_room = self._state.may_store(session, size) and not session.exceeds(
@@ -224,6 +253,9 @@ class LiveTexts:
             _, audience, ended = expiries.popleft()
             if ended is not None:
                 audience.ended.popleft()
+            if now >= audience.taken_over_s + ENDED_S:
+                audience.early.clear()
+                audience.inherited.clear()
             is_idle = not (audience.viewers or audience.calls or audience.ended)
             if audience.expires_s <= now and is_idle:
                 self.audiences.pop(audience.uid, None)
@@ -233,8 +265,20 @@ class LiveTexts:
     # The books
 
     def _may_be_watched(self, session: SessionState) -> bool:
+        if not self._tenants_until_s:
+            return False
         watches = self._tenants_until_s.get(session.tenant, -inf) > self._state.now
         return (watches or session.was_watched) and not session.is_gateway
+
+    def _guess(self, step: StepState) -> bool:
+        """Whether to stream it in case its tenant turns out to have viewers."""
+        if step.chat is None or step.session.is_gateway:
+            return False
+        now = self._state.now
+        is_new = now < self._first_calls_s.setdefault(step.session.tenant, now) + TENANT_WATCHES_S
+        if is_new and len(self._guesses) < GUESSES_MAX:
+            self._guesses.add(step)
+        return step in self._guesses
 
     def _audience(self, uid: str) -> Audience:
         if (audience := self.audiences.get(uid)) is None:
@@ -252,9 +296,11 @@ class LiveTexts:
         if (call := audience.calls.get(_future_of(step))) and call.step is step:
             return call
         call, now = _new_call(step), self._state.now
-        if not any(audience.wants(name, now) for name in (EVERY_AGENT, call.agent, call.label)):
+        names = EVERY_AGENT, call.agent, call.label
+        if call.future not in audience.early and not any(audience.wants(it, now) for it in names):
             return None
         call.step, audience.calls[call.future] = step, call
+        call.attempt, call.text = audience.early.pop(call.future, (0, None))
         return call
 
     def _ask(self, call: LiveCall) -> None:
@@ -266,9 +312,7 @@ class LiveTexts:
             is_current = call.text is not None and step.attempt in (0, call.attempt)
             position = call.text.end if call.text and is_current else START
             shard, name = step.session.shard, server.instance.name
-            tree = step.session.tree
-            is_timed = tree is None or tree.waking or bool(tree.sleeps)
-            follow = Follow(name, step.key, shard.number, shard.epoch, *position, not is_timed)
+            follow = Follow(name, step.key, shard.number, shard.epoch, *position)
             self._outbox.append(SendToNode(server.node.member.address, follow))
 
     def _stir(self, audience: Audience) -> None:
