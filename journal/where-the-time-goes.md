@@ -120,7 +120,7 @@ This is commit **`919625c7`**, with the same command and defaults, on another VM
 | Token lag, p50 and p99, ms | | 88, 170 | | 64, 134 | 117, 227 | 152, **450** | 291, **1,358** |
 | First token, p50 and p99, s | | 0.61, 2.7 | | 0.52, 2.0 | 0.53, 2.2 | 0.82, 2.8 | 0.86, 3.6 |
 | A step's overhead, p50 and p99, ms | 15, 45 | 51, 372 | 17, 42 | 27, 116 | 78, 673 | 112, 665 | 190, 2,400 |
-| Short steps, p99 | 1.74 | 2.53 | 1.67 | 2.31 | | **3.36** | **6.1** |
+| Short steps, p99 | 1.74 | 2.53 | 1.67 | 2.31 | **3.1** | **3.36** | **6.1** |
 | Replies with wrong text | | 0 | | 0 | 0 | 0 | 0 |
 | Cores of Stoker and its ledger | 3.03 | 7.06 | 4.02 | 12.8 | 9.3 | 14.1 | 13.8 |
 | Over `peak`'s | | **2.3** | | **3.2** | **2.3** | | |
