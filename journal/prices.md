@@ -94,6 +94,8 @@ The peer had `host_cache_hit_weight=1` and `decode_active_request_weight=30`, an
 
 ## What is left
 
+**Prices were the default for an hour, and are off again.** The conditions for a default were that tenants keep their shares, and that a run on real processes confirms the gain. Neither had been measured, and turns of the trace still stood still for 150 s. Every figure above needs `--set cluster.policy_options.prices=1`.
+
 1. **Moving a reply that is under way.** It is not built. The model gives it 11% on `gpu-peak`, which is what that scenario lacks, and 6% elsewhere. `Tariff.review` already knows each reply's tokens and price, and could call `cheaper_peer` after every 300 tokens. The controller would abort the request, and offer the step with its token ids. Replies with tool calls need a parser that matches the engine's.
 2. **Measure** `gpu-peak` under `--sim`, a valid run on real processes, `gpu-measured`, several tenants with weights on a store, 32 hosts, and a priced step's CPU. None of these has been run.
 3. **Cold crowds on the trace.** A sliced prompt of minutes counts as a stall, and brief first turns wait at admission.

@@ -37,7 +37,7 @@ Each framework runs its own loop, and calls a tool in its own style. That tool h
 
 ## What is left
 
-- `lay_out` gives a stand-in process 70,000 watched tokens a second, and should give it about 28,000.
+- `lay_out` now gives a stand-in process 28,000 watched tokens a second, where it gave 70,000. No large run has used that default yet.
 - The faults `deploy`, `starve` and `slow-disk`, and each fault's `longest_wait_s` and `recovered_s`.
 - A reply that is never shown counts in `live_text.not_live`, and makes only a run with no faults invalid.
 - The planner of a framework's kind is plain, so no framework holds a chat of 2 MB.

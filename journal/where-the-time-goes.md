@@ -178,3 +178,22 @@ The limit for the cores, counted as before, is 4.6, and the run took **2.8 times
 3. **Every token is an event from the engine.** The adapter asks for no `stream_interval`, which costs the model nodes and the stand-ins alike.
 4. **The tail is prefill.** Cold chats queue in the engines and in Stoker, and one opening call waited 18 s. The runs are too short to give the p99 of slowdown, which needs about an hour.
 5. **The meter's samples thin out at a run's end** when there are many workers, so the last slice reads low. That understates the window's cores by about 2% here, and by 6% in `production-mixed`.
+
+## The two versions in turn
+
+The baseline and commit `7b8a02fb` were played alternately, three times each, on one machine of 32 AMD EPYC cores that ran nothing else of ours. The command is in [the manual](../docs/benchmarks.md#the-production-path). Its window is early, at 52,000 watched tokens a second, where the runs above had 83,000. Other tenants starved the third pair: its cores waited 1,447 and 1,024 s in all, against 184 to 211 and 2 to 9 in the others.
+
+| | Baseline | With text pushed |
+|---|---|---|
+| Valid | yes, yes, **no** | yes, yes, yes |
+| Steps a CPU-second | 21.3, 20.8, 27.2 | 52.8, 55.8, 44.6 |
+| Cores of Stoker and its ledger | 18.8, 19.4, 13.6 | 7.7, 7.2, 9.0 |
+| Of those, hosts | 11.0, 11.2, 8.3 | 3.6, 3.4, 4.3 |
+| Model nodes | 5.1, 5.3, 3.5 | 2.0, 1.9, 2.4 |
+| Token lag, p50, ms | 41, 45, 339 | 48, 47, 60 |
+| Token lag, p99, ms | 108, 128, 977 | 82, 79, 135 |
+| A step's overhead, p99, ms | 189, 203, 1,297 | 58, 50, 105 |
+| Short steps, p99 | 2.8, 2.3, 6.3 | 2.3, 2.6, 2.6 |
+| Violations | 0 | 0 |
+
+**A step takes 2.5 times less CPU,** by the medians. The typical token is a few milliseconds later, since text is read and pushed on ticks. The starved baseline looks cheapest, because late tokens share a poll, which is why such a run is invalid. `peak` was not played in turn.

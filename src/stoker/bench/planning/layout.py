@@ -286,7 +286,7 @@ def lay_out(job: RunRequest, plan: WorkPlan, cores: int) -> ProcessLayout:
             "model", models.instances, chosen.model_nodes or sized(model_rate, 1200, 0.2, 30_000)
         ),
         dealt("sandbox", sandboxes.instances, chosen.sandbox_nodes or sized(tool_rate, 2500, 0.1)),
-        dealt("model", models.instances, chosen.standins or sized(model_rate, 700, 0.3, 70_000)),
+        dealt("model", models.instances, chosen.standins or sized(model_rate, 700, 0.3, 28_000)),
         [
             Crowd(group, job.cap and ceil(job.cap * len(group) / seats), bool(scenario.faults))
             for group in dealt("seat", seats, 1 if job.peer else chosen.generators or generators)

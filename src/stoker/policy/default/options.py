@@ -1,4 +1,7 @@
-"""`policy_options`: each one, set to 0, takes a mechanism away, to measure what it is worth."""
+"""`policy_options`: each one, set to 0, takes a mechanism away, to measure what it is worth.
+
+Those that are 0 already are on trial.
+"""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
@@ -25,13 +28,16 @@ class Options:
     yielding: float = 1
     refreshing: float = 1
 
-    prices: float = 1
     pausing: float = 1
 
+    prices: float = 0
+    """With a shared KV store, lowers p99 slowdown by a sixth to two fifths against the best router,
+    in simulation. It is off until tenants' shares, its CPU and a valid run on real processes have
+    been measured with it. Turn it on to try it on such a fleet. See journal/prices.md."""
     prices_without_store: float = 0
     """Lowers p99 slowdown by 5 to 10% on fan-outs, and ends their long holds. It is off because
-    short steps were later on some drawn scenarios. Turn it on for a pool with a host tier whose
-    turns fan out and take minutes. See journal/prices.md."""
+    short steps were later on some drawn scenarios. Turn it on, with `prices`, for a pool with a
+    host tier whose turns fan out and take minutes. See journal/prices.md."""
 
     @classmethod
     def read(cls, options: Mapping[str, float]) -> "Options":
