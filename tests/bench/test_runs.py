@@ -175,6 +175,14 @@ def test_a_drain_moves_a_hosts_shards_away_and_back_and_repeats_nothing(tmp_path
     assert report["faults"][0]["agent_wait_s"]["max"] < 0.5
 
 
+def test_a_simulated_deploy_restarts_every_host_and_instance_and_repeats_nothing(tmp_path):
+    fault = "{ at_s = 13, for_s = 20, do = 'deploy' }"
+    report = simulate(tmp_path, "run.measure_s=40", "load.sessions=8", f"faults=[{fault}]")
+    assert_clean(tmp_path / "out")
+    assert {"host-0", "host-2", "instances-0"} <= set(report["faults"][0]["victims"])
+    assert not report["repeated_runs"]
+
+
 def test_analysing_in_parts_changes_no_figure(tmp_path, monkeypatch):
     whole = simulate(tmp_path, keep=True)
     (folder,) = (tmp_path / "out").glob("run-*")

@@ -116,5 +116,24 @@ def test_disks_fill_up_and_are_freed(play, namespaces, members):
     assert "no space left on device" in report["log"].lower()
 
 
+def test_a_rolling_deploy_runs_no_step_twice(play):
+    report = play(fault(2, "deploy", for_s=5))
+    assert {name.partition("-")[0] for name in report["faults"][0]["victims"]} == {
+        "host",
+        "instances",
+    }
+    assert report["repeated_runs"] == 0
+
+
+def test_a_member_is_starved_and_another_has_a_slow_disk(play):
+    report = play(
+        fault(2, "starve", "ledger-follower"),
+        fault(7, "slow-disk", "ledger", count=2),
+    )
+    starved, slow = report["faults"]
+    assert starved["recovered_s"] > 0 and slow["recovered_s"] > 0
+    assert slow["longest_wait_s"] > 0.1
+
+
 def test_faults_overlap_at_random(play, namespaces):
     play(*storm.draw(seed=1))

@@ -1,6 +1,7 @@
 """One benchmark run from start to finish."""
 
 import shutil
+import sys
 import tempfile
 import time
 from importlib.util import find_spec
@@ -68,8 +69,9 @@ def _check(job: RunRequest) -> None:
         raise ConfigError(f"the rig takes no --speed or --peer. Its peers are {peers}")
     if job.policy == KV_ROUTER and not job.rig:
         raise ConfigError("`kv-router` looks into the stand-ins' caches: add --rig")
-    if job.sim and any(fault.do == "fill-disk" for fault in job.scenario.faults):
-        raise ConfigError("`fill-disk` needs real disks: run without --sim")
+    for do in {fault.do for fault in job.scenario.faults} & {"fill-disk", "slow-disk", "starve"}:
+        if job.sim or sys.platform != "linux":
+            raise ConfigError(f"`{do}` needs real processes on Linux: run without --sim")
     if job.policy == POOLED and not job.sim:
         raise ConfigError("`pooled` is a yardstick that no real fleet can match: add --sim")
     for kind in job.scenario.kinds if not (job.peer or job.rig) else ():

@@ -87,6 +87,8 @@ class Struck(Struct):
     models: list[int] = []
     sandboxes: list[int] = []
     """The instances whose running steps it may have ended."""
+    recovered_at: float | None = None
+    """When its victims served and voted again, if that was seen."""
 
 
 class Sample(Struct):

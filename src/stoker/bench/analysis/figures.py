@@ -246,6 +246,8 @@ def _during(struck: Struck, course: Course, findings: RunFindings) -> Figures:
     running = stalls["started_s"] < begins_s
     later = ~running & (stalls["ends_s"] > stalls["started_s"])
     waits_s = turns["first_step_s"][turns["started_s"] >= begins_s]
+    agent_waits = _agent_waits(overlapping(findings.steps, "issued_s", "resolved_s", [window]))
+    recovered_s = struck.recovered_at and (struck.recovered_at - struck.ended_at) * course.job.speed
     return {
         "do": struck.do,
         "target": struck.target,
@@ -256,9 +258,9 @@ def _during(struck: Struck, course: Course, findings: RunFindings) -> Figures:
         "short_steps": _short(steps),
         "overhead_ms": _overhead(steps, course),
         "longest_stall_s": rounded(stalls["length_s"][running].max(initial=0)),
-        "agent_wait_s": _agent_waits(
-            overlapping(findings.steps, "issued_s", "resolved_s", [window])
-        ),
+        "longest_wait_s": agent_waits["max"],
+        "agent_wait_s": agent_waits,
+        "recovered_s": recovered_s and rounded(recovered_s),
         "admission_wait_s": spread(waits_s, "p50", "p99", "max"),
         "later_stall_s": rounded(stalls["length_s"][later].max(initial=0)),
     }

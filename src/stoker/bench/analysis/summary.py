@@ -104,7 +104,7 @@ def summarise(report: Mapping[str, Any]) -> str:
         rows[f"{fault['at_s']:.0f} s: {fault['do']} {fault['target'] or ''}"] = (
             f"short steps {_row(fault['short_steps'], 'p99')}  "
             f"overhead_ms {_row(fault['overhead_ms'], 'max')}  {_row(fault, 'longest_stall_s')}"
-            f"  agent_wait_s {_row(fault['agent_wait_s'], 'max')}"
+            f"  {_row(fault, 'longest_wait_s', 'recovered_s')}"
         )
     broken = [name for name, count in report["violations"].items() if count]
     if report["violations"]:

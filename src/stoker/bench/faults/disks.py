@@ -2,9 +2,11 @@
 
 import contextlib
 import shutil
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
+from stoker.bench.faults import slow_syncs
 from stoker.bench.faults.privacy import require_own_namespaces, run
 
 _SMALL_DISK = "size=8g"
@@ -15,6 +17,23 @@ class Disks:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._copies = folder / "disks-at-start"
+        self._slowed: Counter[str] = Counter()
+
+    def slowable(self, name: str) -> list[str]:
+        """The start of the command of a member whose disk may be made slow."""
+        return slow_syncs.prefix(self._folder.resolve() / f"{name}.slow")
+
+    @contextlib.contextmanager
+    def slow(self, name: str) -> Iterator[None]:
+        flag = self._folder / f"{name}.slow"
+        flag.touch()
+        self._slowed[name] += 1
+        try:
+            yield
+        finally:
+            self._slowed[name] -= 1
+            if not self._slowed[name]:
+                flag.unlink()
 
     @contextlib.contextmanager
     def fillable(self, name: str) -> Iterator[None]:

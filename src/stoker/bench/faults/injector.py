@@ -5,6 +5,7 @@ import signal
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Protocol, Self
@@ -12,14 +13,18 @@ from typing import Protocol, Self
 from stoker.bench.faults.disks import Disks
 from stoker.bench.faults.network import NamespaceNetwork
 from stoker.bench.faults.privacy import CUTS
+from stoker.bench.faults.starving import SHARE, UsualCpu, starving
 from stoker.bench.faults.victims import find_victims
 from stoker.bench.planning.layout import PlannedFault
 from stoker.bench.planning.scenario import Fault
 from stoker.cluster.machine.local import Launch, LocalCluster
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.net.ports import LOOPBACK
 
 
 class Processes(Protocol):
+    children: dict[str, ChildProcess]
+
     def start(self, name: str, /) -> None: ...
     def kill(self, name: str, /) -> None: ...
     def signal(self, name: str, number: int, /) -> None: ...
@@ -37,6 +42,7 @@ class Injector:
         self._network = NamespaceNetwork(names) if self._actions & set(CUTS) else None
         self._disks = Disks(folder)
         self._stack = ExitStack()
+        self._usual_cpu = UsualCpu()
         self._dead: Counter[str] = Counter()
         self._paused: Counter[str] = Counter()
 
@@ -58,11 +64,17 @@ class Injector:
         return self._network.addresses[name] if self._network else LOOPBACK
 
     def launch(self, name: str) -> Launch:
-        return Launch(self._network.prefix(name)) if self._network else Launch()
+        prefix = list(self._network.prefix(name)) if self._network else []
+        if "slow-disk" in self._actions and name.startswith("ledger-"):
+            prefix += self._disks.slowable(name)
+        return Launch(prefix)
 
-    async def begin(self, cluster: LocalCluster) -> None:
-        """Copy each member's disk as a crash at this moment would leave it."""
-        if "rollback" in self._actions:
+    async def begin(self, cluster: LocalCluster, standins: Processes) -> None:
+        if "starve" in self._actions:
+            self._usual_cpu.read(cluster.children | standins.children)
+            watching = self._usual_cpu.watch(lambda: cluster.children | standins.children)
+            self._stack.callback(asyncio.create_task(watching).cancel)
+        if "rollback" in self._actions:  # Copy each disk as a crash at this moment would leave it.
             for name in cluster.members:
                 with self._pausing(name, cluster):
                     await asyncio.to_thread(self._disks.copy, name)
@@ -87,12 +99,31 @@ class Injector:
             elif fault.do == "pause":
                 for name, owner in owners.items():
                     undo.enter_context(self._pausing(name, owner))
+            elif fault.do == "starve":
+                for name, owner in owners.items():
+                    if child := owner.children.get(name):  # Another fault may have killed it.
+                        cores = SHARE * self._usual_cpu.cores(name, child)
+                        paused = partial(self._paused.__getitem__, name)
+                        undo.enter_context(starving(child, cores, paused))
+            elif fault.do == "slow-disk":
+                for name in victims:
+                    undo.enter_context(self._disks.slow(name))
             else:
                 for name, owner in owners.items():
                     undo.enter_context(self._keeping_down(name, owner))
                     await self._harm(fault, name, owner, undo)
             await (asyncio.Event().wait() if for_s is None else asyncio.sleep(for_s))
         return victims
+
+    async def restart(self, cluster: LocalCluster, names: list[str]) -> None:
+        """SIGTERM each, start it again as soon as it has ended, and wait until all are ready."""
+
+        async def one(name: str) -> None:
+            with self._keeping_down(name, cluster):
+                await cluster.stop(name)
+
+        await asyncio.gather(*map(one, names))
+        await cluster.wait_ready(None, names)
 
     async def _harm(self, fault: Fault, name: str, owner: Processes, undo: ExitStack) -> None:
         if fault.do == "fill-disk":

@@ -31,6 +31,7 @@ _SAMPLE_SESSIONS, _SAMPLE_TURNS = 40, 10
 _STEP_OVERHEAD_S = 0.005
 _SEATS_PER_GENERATOR = 10_000
 _INSTANCES_PER_CELL = 650
+DEPLOY_WAVES = 10
 
 
 class PlannedFault(NamedTuple):
@@ -69,6 +70,12 @@ class ProcessLayout:
 
     def names(self, job: RunRequest) -> list[str]:
         return [f"{stem}-{n}" for stem, count in self.counts(job).items() for n in range(count)]
+
+    def deployed(self) -> list[list[str]]:
+        """The hosts, the model nodes and the sandbox nodes."""
+        models = len(self.model_groups)
+        nodes = [f"instances-{n}" for n in range(models + len(self.sandbox_groups))]
+        return [[f"host-{n}" for n in range(self.hosts)], nodes[:models], nodes[models:]]
 
     def cluster(
         self,
@@ -278,14 +285,15 @@ def lay_out(job: RunRequest, plan: WorkPlan, cores: int) -> ProcessLayout:
 
     generators = 1 if job.cap or job.peer or job.sim else ceil(seats / _SEATS_PER_GENERATOR)
     generators = 1 if job.cap else max(generators, sized(0, 1, 0.3, 15_000))
+    deployed = DEPLOY_WAVES if any(fault.do == "deploy" for fault in scenario.faults) else 1
+    model_nodes = chosen.model_nodes or max(deployed, sized(model_rate, 1200, 0.2, 30_000))
+    sandbox_nodes = chosen.sandbox_nodes or max(deployed, sized(tool_rate, 2500, 0.1))
     layout = ProcessLayout(
         hosts,
         cells * (ceil((chosen.globals or 0) / cells) or (2 if scenario.faults else 1)),
         chosen.workers or 1,
-        dealt(
-            "model", models.instances, chosen.model_nodes or sized(model_rate, 1200, 0.2, 30_000)
-        ),
-        dealt("sandbox", sandboxes.instances, chosen.sandbox_nodes or sized(tool_rate, 2500, 0.1)),
+        dealt("model", models.instances, model_nodes),
+        dealt("sandbox", sandboxes.instances, sandbox_nodes),
         dealt("model", models.instances, chosen.standins or sized(model_rate, 700, 0.3, 28_000)),
         [
             Crowd(group, job.cap and ceil(job.cap * len(group) / seats), bool(scenario.faults))
@@ -308,7 +316,7 @@ def _draw(job: RunRequest, number: int, pools: dict[str, int]) -> dict[str, set[
     return {
         pool: set(rng.sample(range(size), fault.victims(size)))
         for pool, size in pools.items()
-        if fault.target in (pool, None)
+        if fault.target == pool or fault.do == "split"
     }
 
 

@@ -233,7 +233,7 @@ class KindSpec(_ScenarioTable, kw_only=True):
 
 Action = Literal[
     "kill", "pause", "drain", "isolate", "mute", "split", "drop-cache", "wipe", "rollback",
-    "fill-disk",
+    "fill-disk", "slow-disk", "starve", "deploy",
 ]  # fmt: skip
 Target = Literal["model", "sandbox", "host", "global", "ledger-leader", "ledger-follower", "ledger"]
 
@@ -247,13 +247,15 @@ class Fault(_ScenarioTable, kw_only=True):
     """None: never undone."""
 
     def __post_init__(self) -> None:
-        if (self.do == "split") != (self.target is None):
-            raise ValueError("`split` takes no `target`, and every other fault needs one")
+        if (self.do in ("split", "deploy")) != (self.target is None):
+            raise ValueError("`split` and `deploy` take no `target`, and other faults need one")
+        if self.do == "deploy" and self.for_s is None:
+            raise ValueError("`deploy` needs `for_s`, the time that it is spread over")
         if self.do == "drop-cache" and self.target != "model":
             raise ValueError("`drop-cache` needs the target `model`")
         if self.do == "drain" and self.target != "host":
             raise ValueError("`drain` needs the target `host`")
-        needs_disk = self.loses_disk or self.do == "fill-disk"
+        needs_disk = self.loses_disk or self.do in ("fill-disk", "slow-disk")
         if needs_disk and not (self.target or "").startswith("ledger"):
             raise ValueError(f"`{self.do}` needs a ledger target")
 

@@ -13,6 +13,8 @@ from stoker.errors import StokerError
 Say = Callable[[str], None]
 Perform = Callable[[PlannedFault, float | None], Awaitable[list[str]]]
 """Does a fault, undoes it after the given real seconds, and names the victims."""
+Recovery = Callable[[list[str]], Awaitable[None]]
+"""Returns when these victims serve and vote again."""
 
 _POLL_S = 0.1
 _SAY_EVERY_S = 5.0
@@ -25,11 +27,15 @@ class Conductor:
         wall: Callable[[], float],
         progress: Callable[[], Sequence[Progress]],
         say: Say,
+        recovery: Recovery | None = None,
     ) -> None:
         self._course = course
         self._wall = wall
         self._progress = progress
         self._say = say
+        self._recovery = recovery
+        self._awaited = 0
+        """Deploys and recoveries that are under way. The run drains until they have ended."""
 
     async def conduct(
         self, planned_faults: Sequence[PlannedFault] = (), perform: Perform | None = None
@@ -58,10 +64,18 @@ class Conductor:
             struck.models, struck.sandboxes = planned_fault.models, list(planned_fault.sandboxes)
         course.struck.append(struck)
         for_s = None if fault.for_s is None else fault.for_s / course.job.speed
+        self._awaited += fault.do == "deploy"
         try:
             struck.victims = await perform(planned_fault, for_s)
         finally:
-            struck.ended_at = min(self._wall(), struck.began_at + (inf if for_s is None else for_s))
+            most_s = inf if for_s is None or fault.do == "deploy" else for_s
+            struck.ended_at = min(self._wall(), struck.began_at + most_s)
+        self._awaited -= fault.do == "deploy"
+        if self._recovery:
+            self._awaited += 1
+            await self._recovery(struck.victims)
+            struck.recovered_at = self._wall()
+            self._awaited -= 1
 
     async def _watch(self) -> None:
         course, run = self._course, self._course.job.scenario.run
@@ -82,9 +96,10 @@ class Conductor:
                 left_max = run.unfinished_share * (
                     sum(part.asked for part in parts) - before_window
                 )
-            elif awaited < left_max:
+            elif awaited < left_max and not self._awaited:
                 return
-            if all(part.settled for part in parts) or now_s >= run.window_end_s + run.drain_s:
+            settled = all(part.settled for part in parts) and not self._awaited
+            if settled or now_s >= run.window_end_s + run.drain_s:
                 return
             if time.monotonic() - said_at >= _SAY_EVERY_S:
                 said_at = time.monotonic()

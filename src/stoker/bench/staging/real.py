@@ -5,13 +5,16 @@ import os
 import time
 from collections.abc import Mapping
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 from ssl import SSLContext
 
 import aiohttp
 
 from stoker.bench.faults import Injector
+from stoker.bench.faults.deploys import deploy
 from stoker.bench.faults.drains import drain
+from stoker.bench.faults.recovery import recovery
 from stoker.bench.kit import Setup
 from stoker.bench.planning.layout import (
     PlannedFault,
@@ -124,7 +127,7 @@ class RealRun:
     async def _play(self) -> Course:
         course, cluster, meter = Course(job=self._job), self._cluster, Meter(self._roles)
         if cluster:
-            await self._injector.begin(cluster)
+            await self._injector.begin(cluster, self._standins)
         course.samples = meter.samples
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self._ssl() or True)
@@ -134,7 +137,8 @@ class RealRun:
             watching = [asyncio.create_task(watcher.run()) for watcher in (meter, scraper)]
             await self._generators.begin(course)
             try:
-                conductor = Conductor(course, time.time, self._progress, self._say)
+                recovered = partial(recovery, cluster) if cluster else None
+                conductor = Conductor(course, time.time, self._progress, self._say, recovered)
                 await conductor.conduct(self._layout.planned_faults, self._planned_fault)
             finally:
                 for task in watching:
@@ -160,6 +164,9 @@ class RealRun:
             await drop_caches(self._urls[n] for n in planned_fault.models)
             return []
         assert self._cluster is not None
+        if planned_fault.fault.do == "deploy":
+            restart = partial(self._injector.restart, self._cluster)
+            return await deploy(self._layout.deployed(), restart, for_s or 0.0)
         if planned_fault.fault.do == "drain":
             operator = AsyncClient(self._cluster.urls, token=self._token or None, ssl=self._ssl())
             return await drain(operator, planned_fault.names, for_s)

@@ -5,6 +5,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 from stoker import sim
+from stoker.bench.faults.deploys import deploy
 from stoker.bench.faults.drains import drain
 from stoker.bench.kit import Kit, instance_index
 from stoker.bench.planning.layout import (
@@ -26,6 +27,8 @@ from stoker.standins.engine import IdleChats, StandinEngine
 from stoker.system import hugepages
 
 _FOR_EVER_S = 1e9
+_STARTING_S = 2.0
+"""A simulated deploy takes a node to be ready this long after its start."""
 
 
 async def simulate(
@@ -45,12 +48,20 @@ async def simulate(
         )
         return engines[index]
 
+    async def restart(names: list[str]) -> None:
+        await asyncio.gather(*(cluster.stop(name) for name in names if name in cluster.running))
+        for name in names:
+            cluster.start(name)
+        await asyncio.sleep(_STARTING_S)
+
     async def planned_fault(planned_fault: PlannedFault, for_s: float | None) -> list[str]:
         fault = planned_fault.fault
         if fault.do == "drop-cache":
             for index in planned_fault.models:
                 engines[index].drop_cache()
             return []
+        if fault.do == "deploy":
+            return await deploy(layout.deployed(), restart, for_s or 0.0)
         if fault.do == "drain":
             return await drain(cluster.client("operator"), planned_fault.names, for_s)
         names = [name for name in planned_fault.names if not name.startswith("standins")]

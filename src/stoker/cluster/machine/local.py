@@ -138,9 +138,12 @@ class LocalCluster:
         finally:
             await ledger.close()
 
-    async def wait_ready(self, timeout_s: float = 120.0) -> None:
-        """Wait until every started ledger member votes and every started node says `/ready`."""
-        waiting = dict.fromkeys(self.children)
+    async def wait_ready(
+        self, timeout_s: float | None = 120.0, names: Sequence[str] | None = None
+    ) -> None:
+        """Wait until every started ledger member votes and every started node says `/ready`, or
+        those of them in `names`."""
+        waiting = dict.fromkeys(name for name in self.children if names is None or name in names)
         if waiting and not self.members:  # One process runs them all.
             waiting = dict.fromkeys(node.name for node in self.config.nodes)
         try:
