@@ -85,7 +85,7 @@ async def _gather_findings(run_spec: RunSpec, course: Course) -> RunFindings:
                 f"{machine} did not check its records, so run `report`: {error}"
             ) from None
 
-    body = msgspec.json.encode(course)
+    body = msgspec.json.encode(msgspec.structs.replace(course, samples=[]))
     async with connect(run_spec) as http:
         return merge(await asyncio.gather(*map(ask, run_spec.checkers)))
 
@@ -97,6 +97,7 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
         checker = Checker(http, run_spec, out / "records", 0, 0 if run_spec.checkers else 1)
         collectors = list(checker.collectors.values())
         await _wait_ready(http, urls)
+        say("every node is ready: opening the starting sessions")
         if not all(await asyncio.gather(*(collector.pull() for collector in collectors))):
             raise Unavailable("some machines do not hand out their records")
         if any(collector.wanted.offsets for collector in collectors):
@@ -113,7 +114,10 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
             say(f"second 0 is at the Unix time {course.epoch_at:.3f}")
             await Conductor(course, time.time, generators.progress, say).conduct()
             course.extras |= await scraper.figures()
+            say("reading the open sessions again")
+            began_at = time.time()
             await generators.finish(course)
+            course.extras["last_reading_s"] = round(time.time() - began_at, 1)
             for task in tasks:
                 task.cancel()
             course.records_lost_at = await checker.finish()

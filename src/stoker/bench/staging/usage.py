@@ -20,7 +20,7 @@ HARNESS_ROLES = ("standins", "load")
 CPU_STATES = ("user", "nice", "system", "irq", "softirq", "iowait", "steal", "idle")
 
 _SAMPLE_S = 0.5
-_SAMPLES_PER_SCAN = 10
+_SCAN_S = 5.0
 
 
 class Meter:
@@ -36,9 +36,17 @@ class Meter:
         """Without its forks: each one's CPU time, the kernel's part, and its wait for a core."""
 
     async def run(self) -> None:
+        """A scan of a thousand workers takes seconds, so only the first sample waits for one."""
+        await asyncio.to_thread(self._scan, self._roots())
+        await asyncio.gather(self._keep_scanning(), self._keep_sampling())
+
+    async def _keep_scanning(self) -> None:
         while True:
-            if len(self.samples) % _SAMPLES_PER_SCAN == 0:
-                await asyncio.to_thread(self._scan, self._roots())
+            await asyncio.sleep(_SCAN_S)
+            await asyncio.to_thread(self._scan, self._roots())
+
+    async def _keep_sampling(self) -> None:
+        while True:
             self.samples.append(await asyncio.to_thread(self._sample))
             await asyncio.sleep(_SAMPLE_S)
 
@@ -56,12 +64,13 @@ class Meter:
                         found.setdefault(original, _Forks()).add(process)
                     elif commands[process.pid]:  # A zombie has none.
                         self._live[process] = role
-        self._forks |= {each: found[each.pid] for each in self._live if each.pid in found}
+        self._forks |= {each: found[each.pid] for each in list(self._live) if each.pid in found}
 
     def _sample(self) -> Sample:
-        memory_mb: dict[str, float] = dict.fromkeys(self._live.values(), 0.0)
+        live = self._live.copy()  # A scan adds to it meanwhile.
+        memory_mb: dict[str, float] = dict.fromkeys(live.values(), 0.0)
         anon_mb = dict(memory_mb)
-        for process, role in list(self._live.items()):
+        for process, role in live.items():
             try:
                 times, memory = process.cpu_times(), process.memory_info()
             except psutil.Error:

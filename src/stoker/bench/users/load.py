@@ -21,7 +21,8 @@ _HISTORIES_PER_SERVER = 4
 """As many at once keep a server's prefill busy."""
 _AFTER_FAILURE_S = 1.0
 _ERRORS_KEPT = 5
-_AUDIT_S = 120.0
+_AUDIT_STALL_S = 120.0
+"""The last reading gives up once no session has been read for this long."""
 
 
 class Visit(Protocol):
@@ -120,9 +121,14 @@ class Users:
                 group.create_task(self._sit(seat))
 
     async def audit(self) -> None:
+        async def read(visit: Visit) -> None:
+            await visit.audit()
+            if not patience.expired():
+                patience.reschedule(self._loop.time() + _AUDIT_STALL_S)
+
         try:
-            async with asyncio.timeout(_AUDIT_S):
-                await _at_once(visit.audit() for visit in self._visits.values() if self._audits)
+            async with asyncio.timeout(_AUDIT_STALL_S) as patience:
+                await _at_once(read(visit) for visit in self._visits.values() if self._audits)
         except TimeoutError:
             self._progress.errors.append(UNREAD)
 
