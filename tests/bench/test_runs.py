@@ -68,6 +68,8 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
     )
     remote, plan, out = [*STOKER, "remote-bench"], tmp_path / "plan", tmp_path / "out"
     sets = ["--set=run.measure_s=2", "--set=load.think_s=0"]
+    production = "load.secure=true", "load.watched=1", "models.adapter=vllm", "run.measure_s=4"
+    sets += [f"--set={each}" for each in production] * placed
     places = [f"--ledger={first}", f"--machines={first},{second}", f"--out={plan}"]
     places += [f"--load={second},{third}", "--set=cluster.cells=2"] * placed
     subprocess.run([*remote, "plan", write_tiny(tmp_path), *sets, *places], check=True)

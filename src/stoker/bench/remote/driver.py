@@ -17,6 +17,7 @@ from stoker.bench.analysis.figures import Figures
 from stoker.bench.analysis.findings import RunFindings, find, merge
 from stoker.bench.analysis.report import write_report
 from stoker.bench.kit import instance_index
+from stoker.bench.records import WORK
 from stoker.bench.remote.checking import PULL_S, Checker, RecordCollector, connect, decode_findings
 from stoker.bench.remote.relay import placed_generators, relayed
 from stoker.bench.remote.run_spec import RunSpec
@@ -100,7 +101,8 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
         say("every node is ready: opening the starting sessions")
         if not all(await asyncio.gather(*(collector.pull() for collector in collectors))):
             raise Unavailable("some machines do not hand out their records")
-        if any(collector.wanted.offsets for collector in collectors):
+        files = (name for collector in collectors for name in collector.wanted.offsets)
+        if not all(name.endswith(WORK.suffix) for name in files):  # Adapters probe their servers.
             raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
         course, scraper = Course(job=job), Scraper(http, urls, run_spec.token)
         async with (
