@@ -47,21 +47,16 @@ def test_a_forked_process_moves_only_the_pages_that_it_has_added():
     program = (
         _PROGRAM.partition("before =")[0]
         + """
-async def main():
-    hugepages.EVERY_S, task = 0.01, asyncio.create_task(hugepages.keep_on_huge_pages(forked=True))
-    await asyncio.sleep(0)
-    moved = []
-    hugepages.move_to_huge_pages = moved.append
-    inherited = set(hugepages._heap_pages())
-    while not moved:
-        await asyncio.sleep(0.01)
-    task.cancel()
-    before = huge_kb()
-    move(frozenset(hugepages._heap_pages()))
-    print(len(inherited & moved[0]), int(huge_kb()) - int(before))
-
-move = hugepages.move_to_huge_pages
-asyncio.run(main())
+import time
+move, moved = hugepages.move_to_huge_pages, []
+hugepages.move_to_huge_pages = moved.append
+moves, inherited = hugepages.moves_of_forks(), set(hugepages._heap_pages())
+next(moves), next(moves)
+while not moved:
+    time.sleep(0.01)
+before = huge_kb()
+move(frozenset(hugepages._heap_pages()))
+print(len(inherited & moved[0]), int(huge_kb()) - int(before))
 """
     )
     spared, grown_kb = subprocess.check_output([sys.executable, "-c", program, "0"]).split()

@@ -21,7 +21,7 @@ from tests.execution.test_workers import eventually, worker_of
 
 TIMES = remote.LOSSES_MAX + 1
 APP = """
-import errno, os, pathlib, signal, threading, time
+import errno, os, pathlib, signal, time
 from tests.execution.agents import app
 
 def due(name):
@@ -41,8 +41,6 @@ def fork(fork=os.fork):
             os.kill(os.getpid(), signal.SIGTERM)
         if due("worker exits"):
             os._exit(1)
-        if due("no thread"):
-            threading.Thread.start = no_thread
         if due("worker raises"):
             AgentWorker.serve = fail
         if due("worker killed when up"):
@@ -51,10 +49,7 @@ def fork(fork=os.fork):
             AgentWorker._obey = lambda *_: os._exit(1)
     return pid
 
-def no_thread(thread):
-    raise RuntimeError("can't start new thread")
-
-async def fail(worker):
+def fail(worker, *chores):
     worker.pulse()
     worker._pipe.close()
     time.sleep(0.1)
@@ -100,7 +95,6 @@ def forker_of(core, task):
     [
         "forker killed",
         "no room",
-        "no thread",
         "worker killed",
         "worker terminated",
         "worker killed when up",

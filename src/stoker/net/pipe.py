@@ -32,14 +32,13 @@ class Pipe(asyncio.Protocol, Generic[T]):
         self._transport: asyncio.Transport | None = None
         self._frames: FrameDecoder[T] = FrameDecoder(decoder_of(kind))
         self._receive, self._lost = receive, lost
-        self._loop = asyncio.get_running_loop()
         self._unwritten: list[Buffer] = []
         self._batch: list[bytes] = []
         self.batch_bytes = 0
         """The size of the small messages that wait for the end of this turn."""
 
     async def open(self) -> None:
-        await self._loop.create_unix_connection(lambda: self, sock=self._socket)
+        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=self._socket)
 
     def close(self) -> None:
         if self._transport:
@@ -66,11 +65,14 @@ class Pipe(asyncio.Protocol, Generic[T]):
             self.flush()  # So that it neither overtakes nor is overtaken.
             return self._write(*chain(*encoded.frames()))
         if not self._batch:
-            self._loop.call_soon(self.flush)
+            self._flush_soon()
         self._batch.append(encoded)
         self.batch_bytes += len(encoded)
         if self.batch_bytes > PIECE_BYTES:
             self.flush()
+
+    def _flush_soon(self) -> None:
+        asyncio.get_running_loop().call_soon(self.flush)
 
     def flush(self) -> None:
         if self._batch:

@@ -11,7 +11,7 @@ import gc
 import logging
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Generator, Iterator
 
 import psutil
 
@@ -43,6 +43,12 @@ class FullCollections:
 
 
 async def collect_garbage(work: Callable[[], int]) -> None:
+    for pause_s in collections(work):
+        await asyncio.sleep(pause_s)
+
+
+def collections(work: Callable[[], int]) -> Iterator[float]:
+    """Each item is the time to let pass before the next is taken."""
     gc.disable()
     gc.freeze()
     base = sys.getallocatedblocks()
@@ -50,10 +56,10 @@ async def collect_garbage(work: Callable[[], int]) -> None:
     def count() -> int:
         return sys.getallocatedblocks() - base
 
-    await _while_small(count)
+    yield from _while_small(count)
     process, full, counted_at_bytes, paying = psutil.Process(), FullCollections(), 0, False
     while True:
-        paying = await _freeze_a_round(paying)
+        paying = yield from _freeze_a_round(paying)
         # Counting walks the heap, and garbage does no harm until that grows.
         if (resident_bytes := _resident_bytes(process)) > 1.03 * counted_at_bytes:
             counted_at_bytes = resident_bytes
@@ -69,10 +75,10 @@ def _resident_bytes(process: psutil.Process) -> int:
         return 0
 
 
-async def _while_small(count: Callable[[], int]) -> None:
+def _while_small(count: Callable[[], int]) -> Iterator[float]:
     live_blocks = 0
     while True:
-        await asyncio.sleep(PERIOD_S * PERIODS_A_ROUND)
+        yield PERIOD_S * PERIODS_A_ROUND
         if (blocks := count()) > SMALL_BLOCKS:
             return
         if blocks - live_blocks < SMALL_BLOCKS // 5:
@@ -82,11 +88,11 @@ async def _while_small(count: Callable[[], int]) -> None:
             live_blocks = count()
 
 
-async def _freeze_a_round(paying: bool) -> bool:
+def _freeze_a_round(paying: bool) -> Generator[float, None, bool]:
     """Freezing takes constant time, and leaves only one period's objects to a young collection."""
     for period in range(PERIODS_A_ROUND):
         gc.freeze()
-        await asyncio.sleep(PERIOD_S)
+        yield PERIOD_S
         if paying or period == 0:
             paying = gc.collect(0) >= WORTHWHILE_OBJECTS
     return paying

@@ -11,8 +11,11 @@ import errno
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import filterfalse
+from itertools import filterfalse, repeat
+from math import inf
 from pathlib import Path
+from resource import RUSAGE_SELF, getrusage
+from threading import Thread
 
 import psutil
 
@@ -23,17 +26,33 @@ _MADV_COLLAPSE = 25
 _PAGE_BYTES = 2 << 20
 
 
-async def keep_on_huge_pages(forked: bool = False) -> None:
-    """A process that was just `forked` leaves alone the pages that it shares with its parent, since
-    moving one copies it."""
-    try:
-        shared = frozenset(_heap_pages() if forked else ())
-    except OSError:
-        return
+async def keep_on_huge_pages() -> None:
     while True:
         await asyncio.sleep(EVERY_S)
         with suppress(OSError, RuntimeError):  # It may have no file or thread left for the moment.
-            await asyncio.to_thread(move_to_huge_pages, shared)
+            await asyncio.to_thread(move_to_huge_pages)
+
+
+def moves_of_forks() -> Iterator[float]:
+    """Call it in a process that forks. Each fork then takes its items, which are the times to let
+    pass between them. A fork leaves alone the pages that it shares, since moving one copies it."""
+    try:
+        return _moves(frozenset(_heap_pages()))
+    except OSError:
+        return repeat(inf)
+
+
+def _moves(shared: frozenset[int]) -> Iterator[float]:
+    def move() -> None:
+        with suppress(OSError):
+            move_to_huge_pages(shared)
+
+    inherited_kib = getrusage(RUSAGE_SELF).ru_maxrss
+    while True:
+        yield EVERY_S
+        if (getrusage(RUSAGE_SELF).ru_maxrss - inherited_kib) << 10 >= LARGE_BYTES:
+            with suppress(RuntimeError):
+                Thread(target=move, daemon=True).start()
 
 
 def move_to_huge_pages(shared: frozenset[int] = frozenset()) -> None:

@@ -12,13 +12,13 @@ import socket
 import sys
 import threading
 import traceback
+from collections.abc import Iterator
 from contextlib import suppress
 from io import TextIOWrapper
 from logging.handlers import QueueListener
 from typing import NoReturn, cast
 
 import msgspec
-import uvloop
 from xxhash import xxh3_64_hexdigest
 
 from stoker.errors import StokerError
@@ -29,6 +29,7 @@ from stoker.host.execution.wire import WorkerKind
 from stoker.host.execution.worker import AgentWorker, Apps
 from stoker.observe import logs
 from stoker.system.hiding import Covers
+from stoker.system.hugepages import moves_of_forks
 from stoker.system.parent_death import die_with
 from stoker.workflow.calls import Program
 from stoker.workflow.sources import Sources
@@ -64,11 +65,14 @@ def _digest_of(apps: Apps) -> str:
     return xxh3_64_hexdigest(repr(sorted(apps.programs)).encode())
 
 
-async def _serve(connection: socket.socket, slot: mmap.mmap, place: WorkerKind, apps: Apps) -> None:
-    await AgentWorker(connection, slot, place, apps).serve()
-
-
-def _work(forker: int, fds: list[int], place: WorkerKind, apps: Apps, covers: Covers) -> NoReturn:
+def _work(
+    forker: int,
+    fds: list[int],
+    place: WorkerKind,
+    apps: Apps,
+    covers: Covers,
+    moves: Iterator[float],
+) -> NoReturn:
     try:
         covers.seal()
         die_with(forker)
@@ -77,7 +81,8 @@ def _work(forker: int, fds: list[int], place: WorkerKind, apps: Apps, covers: Co
         connection, slot = socket.socket(fileno=fds[0]), mmap.mmap(fds[1], wire.SLOT.size)
         connection.set_inheritable(False)
         os.dup(fds[0])  # Or the host would have it killed before it could fail and say why.
-        uvloop.run(_serve(connection, slot, place, apps))
+        chores = [moves] if place is WorkerKind.ORDINARY else []
+        AgentWorker(connection, slot, place, apps).serve(*chores)
     except BaseException:
         traceback.print_exc()
     finally:
@@ -97,7 +102,7 @@ def _reap(pid: int, askers: list[int]) -> None:
     killed = True
     if pid:
         os.kill(pid, signal.SIGKILL)
-        killed = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) in (*wire.KILLS, wire.NO_ROOM)
+        killed = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) in wire.KILLS
     for fd in askers:
         with suppress(OSError):
             os.write(fd, wire.KILLED if killed else wire.FAILED)
@@ -128,6 +133,7 @@ def main(
         signal.pause()  # Until its host has read that, and ends.
     _hand_over_log_threads()
     gc.freeze()
+    moves = moves_of_forks()
     # A worker is not reaped until the host is done with it, so its id is never another's.
     pids: dict[int, int] = {}
     while (request := _next_request(control, covers))[0]:
@@ -137,7 +143,7 @@ def main(
                 pids[number] = os.fork()
                 if not pids[number]:
                     control.close()
-                    _work(forker, fds, WorkerKind(place), apps, covers)
+                    _work(forker, fds, WorkerKind(place), apps, covers, moves)
         else:
             _reap(pids.pop(number, 0), fds)
         for fd in fds:

@@ -11,12 +11,12 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
-from typing import IO, NamedTuple, Protocol, cast
+from typing import IO, NamedTuple, Protocol
 
 import psutil
 
 from stoker.host.execution import wire
-from stoker.host.execution.pipe import WorkerPipe
+from stoker.host.execution.pipe import PipeToWorker
 from stoker.host.execution.priority import confine
 from stoker.system.shortages import is_shortage
 from stoker.workflow.replay import watchdog
@@ -164,15 +164,14 @@ class WorkerProcess:
         """When a job last came or left."""
         self._numbers, self._number = numbers, next(numbers)
         self._over = asyncio.Event()
-        self.pipe: WorkerPipe[wire.Report] = WorkerPipe(
-            cast(socket.socket, None), wire.Report, self._receive, self._over.set
-        )
-        self.pipe.after_reading = partial(on_reports, self)
+        self.pipe = PipeToWorker(self._receive, partial(on_reports, self), self._over.set)
         self._on_order, self._orders = on_order, 0
         self._orders_due = 0
         self._slot: mmap.mmap | None = None
         self._seen = _Slot()
         self._cpu_s: float | None = None
+        self._asleep_s = 0.0
+        """For how long its step has been seen asleep, of which its watchdog has not been told."""
         self._stuck = self._stopped = False
         self._forker: ForkerProcess | None = None
         self._end: _End | None = None
@@ -276,7 +275,7 @@ class WorkerProcess:
         before, slot = self._seen, self._read_slot()
         self._seen = slot
         if slot.pulses != before.pulses or slot.orders_done == self._orders:
-            self.held_s, self._cpu_s = 0.0, None
+            self.held_s, self._cpu_s, self._asleep_s = 0.0, None, 0.0
             self._confine(False)
         elif not slot.pid:
             self.held_s += LOOK_S
@@ -294,6 +293,8 @@ class WorkerProcess:
             self.held_s = 0.0
         elif status != psutil.STATUS_RUNNING:
             self.held_s += LOOK_S
+            if status == psutil.STATUS_SLEEPING and self._seen.job:
+                self._note_sleep()
         elif self._cpu_s is not None:
             self.held_s += min(cpu_s - self._cpu_s, _CHARGE_S_MAX)
         self._cpu_s, self._stopped = cpu_s, stopped
@@ -305,6 +306,13 @@ class WorkerProcess:
             elif psutil.Process(process.ppid()).status() != psutil.STATUS_STOPPED:
                 self._end = _End.KILLED
             self.end()
+
+    def _note_sleep(self) -> None:
+        """A thread in each worker would have to wake all the time to see this."""
+        self._asleep_s += LOOK_S
+        if self._asleep_s >= watchdog.SIGNALLED_S:
+            self._asleep_s = 0.0
+            os.kill(self._seen.pid, watchdog.SLEEP_SIGNAL)
 
     def losses(self) -> list[tuple[WorkerJob, Loss, int]]:
         slot, end = self._read_slot(), self._end or _End.FAILED

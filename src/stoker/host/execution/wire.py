@@ -1,6 +1,5 @@
 """What a host and one of its agent workers say to each other. A job is a run or a check."""
 
-import os
 import signal
 import struct
 from collections.abc import Sequence
@@ -33,8 +32,6 @@ KILLED, FAILED = b"k", b"f"
 """A worker was ended by one of `KILLS`, or there was no room for it. Or it ended by itself."""
 KILLS = (-signal.SIGKILL, -signal.SIGTERM)
 """The exit codes of a process that an operator ends, or the kernel when it is short of memory."""
-NO_ROOM = os.EX_TEMPFAIL
-"""The exit code of a worker whose machine had no room for its thread."""
 
 
 class WorkerKind(IntEnum):

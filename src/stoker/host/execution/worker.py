@@ -3,13 +3,11 @@
 It holds nothing that its host cannot make again by a replay, so it may be killed at any time.
 """
 
-import asyncio
-import logging
 import mmap
 import os
 import socket
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from time import perf_counter, thread_time
 from typing import NamedTuple, NoReturn
@@ -22,20 +20,15 @@ from stoker.host.execution.budget import MeteredPlayback, TooHeavy
 from stoker.host.execution.changes import Reporter
 from stoker.host.execution.fairness import SHARED_SLICE_S, FairQueue, SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask, StartAgent
-from stoker.host.execution.pipe import WorkerPipe
+from stoker.host.execution.pipe import PipeToHost
 from stoker.host.execution.playback import Playback
-from stoker.observe.garbage import collect_garbage
+from stoker.observe.garbage import collections
 from stoker.protocol.outcomes import Entry, OutcomeStatus
-from stoker.system.hugepages import keep_on_huge_pages
 from stoker.workflow.calls import SLOW_REPLAY_S, MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
 
-log = logging.getLogger(__name__)
-
 _QUICKLY_CHECKED_BYTES_MAX = 256 << 10
-SLEEP_TICK_S = 0.25
-"""The host notices a sleeping step sooner, so the watchdog's thread can look seldom."""
 _FED = Entry("", 0, 0, OutcomeStatus.OK, b"", 0.0)
 """Takes the place of each entry that a run has had."""
 
@@ -129,10 +122,8 @@ class AgentWorker:
         self, connection: socket.socket, slot: mmap.mmap, place: wire.WorkerKind, apps: Apps
     ) -> None:
         self.place = place
-        self._has_work = asyncio.Event()
         self.queue = FairQueue(perf_counter, lambda: None, SHARED_SLICE_S)
-        self._pipe: WorkerPipe[wire.Order] = WorkerPipe(connection, wire.Order, self._obey, _end)
-        self._pipe.after_reading = self._run_slice
+        self._pipe = PipeToHost(connection, self._obey, _end)
         self.send: Callable[[wire.Report], None] = self._pipe.send
         self._slot = slot
         self._programs, self._load_error = apps
@@ -142,36 +133,23 @@ class AgentWorker:
         self._pulses = self._orders = self._orders_done = 0
         self._at = 0, 0
 
-    async def serve(self) -> None:
-        """Serve until the host closes the connection."""
-        try:
-            watchdog.WATCHDOG.start(SLEEP_TICK_S)
-        except RuntimeError as error:
-            log.warning("an agent worker could not start: %s", error)
-            os._exit(wire.NO_ROOM)
+    def serve(self, *chores: Iterator[float]) -> NoReturn:
+        """Serve until the host closes the connection. Each chore gives the least time until its
+        next turn. A worker that has no work makes no garbage, so it never wakes for one."""
+        watchdog.WATCHDOG.start(is_signalled=True)
         watchdog.WATCHDOG.on_progress = lambda: self.pulse(*self._at)
-        self.pulse()
-        await self._pipe.open()
-        upkeep = [collect_garbage(self._jobs.__len__)]
-        if self.place is wire.WorkerKind.ORDINARY:
-            upkeep.append(keep_on_huge_pages(forked=True))
-        await asyncio.gather(self._work(), *upkeep)
-
-    async def _work(self) -> None:
-        while await self._has_work.wait():
-            self._has_work.clear()
-            await asyncio.sleep(0)
-            self._run_slice()
-
-    def _run_slice(self) -> None:
-        """The host acts on one slice's calls while this runs the next."""
-        self.queue.run_slice()
-        if self.queue:
-            self._has_work.set()
-        else:
-            self._orders_done = self._orders
-        self.pulse()
-        self._pipe.flush()
+        due_s = dict.fromkeys((collections(self._jobs.__len__), *chores), 0.0)
+        soonest_s, queue = 0.0, self.queue
+        while True:
+            if (now := perf_counter()) >= soonest_s:
+                due_s |= {each: now + next(each) for each, at_s in due_s.items() if now >= at_s}
+                soonest_s = min(due_s.values())
+                self.pulse()
+            self._pipe.exchange(may_wait=not queue)
+            queue.run_slice()  # The host acts on one slice's calls while this runs the next.
+            if not queue:
+                self._orders_done = self._orders
+            self.pulse()
 
     def pulse(self, job: int = 0, fed: int = 0) -> None:
         self._pulses += 1
