@@ -1,6 +1,7 @@
 """A stand-in that poses as vLLM streams as one does."""
 
 import json
+from itertools import accumulate
 
 import aiohttp
 import pytest
@@ -25,8 +26,10 @@ async def post(url, **fields):
 
 @pytest.mark.parametrize("engine", ["lane", "batched"])
 @pytest.mark.parametrize(("interval", "sizes"), [(None, [1] * 200), (8, [1, *[8] * 24, 7])])
-async def test_events_add_up_to_the_unstreamed_reply(engine, interval, sizes):
-    made, fleet = [], FleetSpec([Served("m", spec=replace(SPEC, engine=engine))])
+@pytest.mark.parametrize("steps", [1, 3])
+async def test_events_add_up_to_the_unstreamed_reply(engine, interval, sizes, steps):
+    spec = replace(SPEC, engine=engine, steps_per_write=steps)
+    made, fleet = [], FleetSpec([Served("m", spec=spec)])
     async with serving(fleet, on_made=lambda *mark: made.append(mark)) as urls:
         whole = json.loads(await post(urls["m"]))
         counts = {"include_usage": True, "continuous_usage_stats": True}
@@ -37,7 +40,8 @@ async def test_events_add_up_to_the_unstreamed_reply(engine, interval, sizes):
     assert done == "data: [DONE]"
     assert len(opening["prompt_token_ids"]) == whole["usage"]["prompt_tokens"]
     assert [len(choice["token_ids"]) for choice in choices] == sizes
-    assert pieces[-1]["usage"]["completion_tokens"] == closing["usage"]["completion_tokens"] == 200
+    assert [piece["usage"]["completion_tokens"] for piece in pieces] == [*accumulate(sizes)]
+    assert closing["usage"]["completion_tokens"] == 200
     assert [each["finish_reason"] for each in choices if each["finish_reason"]] == ["tool_calls"]
 
     message = whole["choices"][0]["message"]

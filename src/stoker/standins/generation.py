@@ -183,7 +183,8 @@ class TextGeneration(EngineRequest):
         size, reply, split = self._spec.bytes_per_token, self.reply, self.content_tokens
         pieces = [reply[at : at + size] for at in range(0, self.reply_tokens * size, size)]
         if self.tool:
-            pieces[split:] = map(_escaped, pieces[split:])
+            lines = msgspec.json.Encoder().encode_lines(pieces[split:]).decode()
+            pieces[split:] = lines[1:-2].split('"\n"')
             pieces[split] = '{"text": "' + pieces[split]
             pieces[-1] += '"}'
         return pieces

@@ -15,6 +15,10 @@ _HEAD = b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\n%b\r\n\r\n"
 _PHRASES = {status.value: status.phrase.encode() for status in HTTPStatus}
 
 
+def as_chunk(piece: bytes) -> bytes:
+    return b"%x\r\n%b\r\n" % (len(piece), piece)
+
+
 class ServerConnection(asyncio.Protocol):
     """Gives `handle` each request's method and path, as in `GET /health`, and its body. The answer
     is one `reply`, or a stream. A client that sends again before its answer has ended is cut off.
@@ -38,20 +42,24 @@ class ServerConnection(asyncio.Protocol):
         self._answering = self._keep_alive = False
 
     def reply(self, body: bytes = b"", status: int = 200, kind: bytes = JSON) -> None:
-        self._write(
+        self.write(
             _HEAD % (status, _PHRASES[status], kind, b"Content-Length: %d" % len(body)) + body
         )
         self._end()
 
     def begin_stream(self) -> None:
         framing = b"Transfer-Encoding: chunked" + b"\r\nConnection: close" * (not self._keep_alive)
-        self._write(_HEAD % (200, _PHRASES[200], EVENTS, framing))
+        self.write(_HEAD % (200, _PHRASES[200], EVENTS, framing))
 
     def stream(self, piece: bytes) -> None:
         """An empty piece ends the stream."""
-        self._write(b"%x\r\n%b\r\n" % (len(piece), piece))
+        self.write(as_chunk(piece))
         if not piece:
             self._end()
+
+    def write(self, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.write(data)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -84,7 +92,7 @@ class ServerConnection(asyncio.Protocol):
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if value == b"100-continue":
-            self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            self.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, piece: bytes) -> None:
         self._pieces.append(piece)
@@ -92,10 +100,6 @@ class ServerConnection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         self._route = b"%b %b" % (self._parser.get_method(), self._url.partition(b"?")[0])
         self._answering, self._keep_alive = True, self._parser.should_keep_alive()
-
-    def _write(self, data: bytes) -> None:
-        if not self.transport.is_closing():
-            self.transport.write(data)
 
     def _end(self) -> None:
         self._answering, self.abandoned = False, None

@@ -17,6 +17,8 @@ HEAD_CHARS = 24
 MARK_STRIDE = 251
 """One character in so many is timed. A prime, so that no stream interval keeps step with it."""
 _TICK_MIN_S = 0.002
+_PHASES = 4
+"""Servers take their steps at these many offsets. To wake for each costs more than its tokens."""
 
 OnMade = Callable[[str, int, int, float], None]
 """Takes a request's tag, its reply's key, a character's offset, and the wall time of its making."""
@@ -30,7 +32,7 @@ def marks_of(head: str) -> tuple[int, int]:
 
 class Listener(Protocol):
     def hear(self, pieces: list[str], begin: int, end: int) -> None:
-        """The tokens from `begin` to `end` of these are out. With the last, the reply has ended."""
+        """The tokens from `begin` to `end` are out, in whole intervals but for the reply's last."""
 
 
 class _Feed:
@@ -64,6 +66,9 @@ class Pacer:
         spec = runner.spec
         step_ms = spec.decode_ms_per_token if spec.engine == "lane" else spec.step_ms
         self._tick_s = max(step_ms * spec.time_factor / 1000, _TICK_MIN_S)
+        self._steps_a_write = spec.steps_per_write
+        self._steps = 0
+        self._phase = xxh3_64_intdigest(runner.name.encode()) % _PHASES / _PHASES
         self._runner = runner
         self._on_made = on_made
         self._feeds: dict[TextGeneration, _Feed] = {}
@@ -76,8 +81,9 @@ class Pacer:
         self._runner.watch(generation, FINISHED, lambda: self._finish(generation))
         self._runner.submit(generation)
         if self._due_s is None:
-            self._due_s = self._runner.clock() + self._tick_s
-            self._call_later(self._tick_s, self._tick)
+            now = self._runner.clock()
+            self._due_s = (now // self._tick_s + 1 + self._phase) * self._tick_s
+            self._call_later(self._due_s - now, self._tick)
 
     def leave(self, generation: TextGeneration) -> None:
         """Aborts it, unless it has finished."""
@@ -88,38 +94,37 @@ class Pacer:
         """A late tick dates its tokens by when it was due, so that a slow stand-in shows as lag."""
         assert self._due_s is not None
         now, decoded = self._runner.clock(), self._runner.core.decoded_tokens
-        made_s = min(self._due_s, now)
+        made_s, self._steps = min(self._due_s, now), self._steps + 1
+        writes = not self._steps % self._steps_a_write
         for generation, feed in list(self._feeds.items()):
             if generation.phase is DECODING:
-                made = decoded(generation, now)
-                if made >= feed.due or made > feed.mark_token:
-                    self._give(generation, feed, min(made, generation.reply_tokens - 1), made_s)
-        self._due_s = max(self._due_s + self._tick_s, now) if self._feeds else None
+                made = min(decoded(generation, now), generation.reply_tokens - 1)
+                if made > feed.mark_token:
+                    self._mark(generation, feed, made, made_s)
+                if made >= (due := feed.due) and (writes or not feed.sent):
+                    begin, feed.sent = feed.sent, made - (made - due) % feed.interval
+                    feed.due = feed.sent + feed.interval
+                    feed.listener.hear(feed.pieces, begin, feed.sent)
+        steps = max((now - self._due_s) // self._tick_s, 1)
+        self._due_s = self._due_s + steps * self._tick_s if self._feeds else None
         if self._due_s is not None:
-            self._call_later(self._due_s - now, self._tick)
+            self._call_later(max(self._due_s - now, 0), self._tick)
 
     def _finish(self, generation: TextGeneration) -> None:
         feed = self._feeds.pop(generation)
-        self._give(generation, feed, generation.reply_tokens, generation.ended_s)
-        if feed.sent < generation.reply_tokens:
-            feed.listener.hear(feed.pieces, feed.sent, generation.reply_tokens)
+        self._mark(generation, feed, generation.reply_tokens, generation.ended_s)
+        feed.listener.hear(feed.pieces, feed.sent, generation.reply_tokens)
 
-    def _give(self, generation: TextGeneration, feed: _Feed, made: int, made_s: float) -> None:
+    def _mark(self, generation: TextGeneration, feed: _Feed, made: int, made_s: float) -> None:
+        """Note the time of each mark among the first `made` tokens."""
         if not feed.pieces:
             feed.pieces = generation.pieces()
             feed.ends = list(accumulate(map(len, feed.pieces)))
         while feed.mark_token < made:
-            self._mark(generation.tag, feed, made_s)
-        while feed.due <= made:
-            begin, feed.sent, feed.due = feed.sent, feed.due, feed.due + feed.interval
-            feed.listener.hear(feed.pieces, begin, feed.sent)
-
-    def _mark(self, tag: str, feed: _Feed, made_s: float) -> None:
-        offset = feed.mark
-        if offset:
-            feed.mark += MARK_STRIDE
-        else:
-            feed.key, feed.mark = marks_of("".join(feed.pieces[:HEAD_CHARS]))
-        feed.mark_token = bisect_right(feed.ends, feed.mark)
-        if tag and self._on_made:
-            self._on_made(tag, feed.key, offset, self._runner.wall_at(made_s))
+            if offset := feed.mark:
+                feed.mark += MARK_STRIDE
+            else:
+                feed.key, feed.mark = marks_of("".join(feed.pieces[:HEAD_CHARS]))
+            feed.mark_token = bisect_right(feed.ends, feed.mark)
+            if generation.tag and self._on_made:
+                self._on_made(generation.tag, feed.key, offset, self._runner.wall_at(made_s))

@@ -172,8 +172,9 @@ class Routes:
             options = asked.stream_options or _StreamOptions()
             wanted = asked.return_token_ids, options.continuous_usage_stats, options.include_usage
             client.abandoned = partial(self._pacer.leave, generation)
-            events = EventStream(client, generation, head, *map(bool, wanted))
-            self._pacer.submit(generation, events, asked.stream_interval or 1)
+            interval = asked.stream_interval or 1
+            events = EventStream(client, generation, head, interval, *map(bool, wanted))
+            self._pacer.submit(generation, events, interval)
         elif asked.stream:
             streaming = self._stream(client, asked, generation, head)
             client.abandoned = asyncio.create_task(streaming).cancel

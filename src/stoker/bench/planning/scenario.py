@@ -80,6 +80,7 @@ class Models(_ScenarioTable, kw_only=True):
     bytes_per_token: Count = 4
     source_text: bool = False
     adapter: Literal["standin", "vllm"] = "standin"
+    steps_per_write: Count = 1
     slow: Slow | None = None
 
     prefill_tokens_per_s: Positive | None = None
