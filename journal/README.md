@@ -98,6 +98,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [A worker for each tenant's agents](agents-apart.md)
 - [Draining at a signal](draining-at-a-signal.md)
 - [Replaying before a handover](replaying-early.md)
+- [Noticing a host that has ended](refused-hosts.md)
 - [Shares of shards](shares-of-shards.md)
 - [Starved hosts, and clients in an outage](starved-hosts.md)
 - [A host that is short of CPU](overloaded-hosts.md)

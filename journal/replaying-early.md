@@ -42,7 +42,3 @@ Every early run was used, no step ran twice, and every answer was right. The tar
 - The takeover still reads and decodes each history again, and the core still takes one event for each entry. Both grow with the session.
 - A drain takes longer, since its replays now come first. SIGTERM allows 25 s, which is less than an offer's 60 s.
 - A lost host gains nothing. A standby could be an early run that is fed from the log every second.
-
-## Noticing a killed host at once
-
-`experiments/refused_hosts.patch` applies to 717b71cb, with its tests, docs and journal entry. A host whose port refuses connections is replaced after one missed heartbeat, where it now takes 1 s. With it, the longest wait after a kill was 0.50 s, in one run of eight small sessions on real processes. It moves the timing of every test that kills a host. About half of those have run with it, and none failed. Run the whole suite with it, and then apply it.

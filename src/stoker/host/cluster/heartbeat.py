@@ -18,6 +18,9 @@ from stoker.protocol import stored
 
 HEARTBEAT_S = 0.2
 SUSPECT_S = 1.0
+REFUSED_BEATS_MAX = 2
+"""A host whose port refuses connections has ended, unless this many heartbeats have come since.
+One may have been written just before its end."""
 CONFIRMED_S = 2.0
 """A host that has not heard from the ledger for this long refuses the requests that need it."""
 FULL = (
@@ -77,6 +80,8 @@ class HostLiveness:
     proven: bool = False
     """It has been seen to send a heartbeat. Until then it may be a host that was removed long
     ago."""
+    beats_while_refused: int = REFUSED_BEATS_MAX
+    """In a row. A new incarnation starts at the limit, since its port was just closed."""
 
 
 class HeartbeatMonitor:
@@ -171,9 +176,11 @@ class HeartbeatMonitor:
                 if (watch.silent_s or watch.dead) and self._may_be_starved(heartbeat):
                     self.detector.heard_after(inf if watch.dead else watch.silent_s, now)
                 watch.silent_s, watch.dead, watch.proven = 0.0, False, True
+                is_refused = self._ctx.endpoint.refused(heartbeat.address)
+                watch.beats_while_refused = (watch.beats_while_refused + 1) * is_refused
             else:
                 watch.silent_s += elapsed_s
-                watch.dead = watch.dead or watch.silent_s > self._limit_s(heartbeat, now)
+                watch.dead = watch.dead or watch.silent_s > self._limit_s(watch, now)
             watch.heartbeat = heartbeat
             if not watch.dead:
                 self.hosts[heartbeat.incarnation] = heartbeat
@@ -184,8 +191,8 @@ class HeartbeatMonitor:
         overloaded = sum(w.heartbeat.overloaded and not w.dead for w in self.watches.values())
         return heartbeat.overloaded or heartbeat.recovering or overloaded > 1
 
-    def _limit_s(self, heartbeat: Heartbeat, now: float) -> float:
+    def _limit_s(self, watch: HostLiveness, now: float) -> float:
         """How long a host may be silent. One that was prompt until then is absent, not slow."""
-        if self._may_be_starved(heartbeat) and not self._ctx.endpoint.refused(heartbeat.address):
-            return self.detector.limit_s(now)
-        return SUSPECT_S
+        if self._ctx.endpoint.refused(watch.heartbeat.address):
+            return HEARTBEAT_S / 2 if watch.beats_while_refused < REFUSED_BEATS_MAX else SUSPECT_S
+        return self.detector.limit_s(now) if self._may_be_starved(watch.heartbeat) else SUSPECT_S
