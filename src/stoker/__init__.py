@@ -34,6 +34,7 @@ if TYPE_CHECKING:
     from stoker.workflow.chats import Chat, Model
     from stoker.workflow.checkpoints import Checkpoint
     from stoker.workflow.failures import CallFailed, Fail
+    from stoker.workflow.files import File
     from stoker.workflow.handles import Agent, Tool
     from stoker.workflow.keeping import Directory, directory
     from stoker.workflow.messages import Message, Reply, ToolCall
@@ -61,12 +62,12 @@ __version__ = "0.5.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Checkpoint",
-    "Client", "ConfigError", "Confinement", "Conflict", "Directory", "Event", "Fail", "Forbidden",
-    "Future", "Gone", "Info", "Message", "Model", "NotFound", "Output", "OverBudget", "Prompt",
-    "Provisional", "Question", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed",
-    "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable",
-    "Workspace", "ask_user", "directory", "emit", "info", "label", "now", "partial_reply", "random",
-    "receive", "restart", "show", "step", "uuid",
+    "Client", "ConfigError", "Confinement", "Conflict", "Directory", "Event", "Fail", "File",
+    "Forbidden", "Future", "Gone", "Info", "Message", "Model", "NotFound", "Output", "OverBudget",
+    "Prompt", "Provisional", "Question", "Refused", "Reply", "Session", "SessionEnded",
+    "SessionFailed", "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall",
+    "Unauthorized", "Unavailable", "Workspace", "ask_user", "directory", "emit", "info", "label",
+    "now", "partial_reply", "random", "receive", "restart", "show", "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
@@ -79,6 +80,7 @@ _HOMES = {
     "workflow.chats": "Chat Model",
     "workflow.checkpoints": "Checkpoint",
     "workflow.failures": "CallFailed Fail",
+    "workflow.files": "File",
     "workflow.replay.futures": "Future",
     "workflow.handles": "Agent Tool",
     "workflow.keeping": "Directory directory",

@@ -22,6 +22,8 @@ SESSION_BLOBS_MAX = 4096
 """Of all a session's durable directories. Its row lists them."""
 CHECKPOINTS_MAX = 1000
 """That one session keeps at a time."""
+UPLOAD_BYTES_MAX = 2 << 30
+"""One uploaded file."""
 FRAME_BYTES_MAX = 64 * MIB
 PENDING_CALLS_MAX = 10_000
 """Unsettled calls of one agent."""

@@ -9,7 +9,7 @@ from random import Random
 import pytest
 
 import stoker
-from stoker.host.core import checkpoints, proposals
+from stoker.host.core import checkpoints
 from stoker.host.shards import compaction
 from stoker.host.storage import files
 from stoker.testing import Rehearsal
@@ -17,7 +17,9 @@ from stoker.workspace import layers
 from stoker.workspace.directory import DurableDirectory
 from tests.host.rig import blobs, crash_hosts, noise, reach, reach_state, simulated, turn
 from tests.host.test_directories import crash_sandboxes, file_bytes
-from tests.host.test_history_in_blobs import COMPACTED_S, SWEPT_S, watched
+from tests.host.test_history_in_blobs import COMPACTED_S, SWEPT_S
+from tests.sim.custody import watch_blobs
+from tests.sim.evidence import Evidence
 
 SIZE = 100_000
 
@@ -79,6 +81,12 @@ def declare(app, on_failure="keep"):
                 return await disk.put(name, seed)
             case ["mark", mark]:
                 marks[mark] = await disk.checkpoint()
+            case ["name", mark]:
+                marks[mark] = await disk.checkpoint(mark)
+            case ["race a checkpoint", mark, seconds]:
+                making = disk.checkpoint(mark)
+                await asyncio.sleep(float(seconds))
+                return making.cancel()
             case ["branch", base, mark, name, seed]:
                 marks[mark] = await branch(marks[base], name, seed)
             case ["borrow", base, mark]:
@@ -118,13 +126,16 @@ def declare(app, on_failure="keep"):
     @app.agent
     async def keeper(marks: dict[str, stoker.Checkpoint] | None = None) -> None:
         disk, marks = Disk("the first's"), marks or {}
-        while (words := await stoker.receive(list[str])) != ["restart"]:
+        while (words := await stoker.receive(list[str])) not in (["restart"], ["end"]):
             try:
+                if words[0] == "take up":
+                    disk = await Disk.kept(words[1], "a kept one", first=marks.get(words[-1]))
                 stoker.emit(await obey(disk, marks, words))
             except stoker.CallFailed as error:
                 stoker.emit(f"{error.kind}: {error.message}")
         stoker.emit(None)
-        stoker.restart(marks)
+        if words == ["restart"]:
+            stoker.restart(marks)
 
 
 @pytest.fixture(autouse=True)
@@ -134,12 +145,19 @@ def small_packs(monkeypatch):
         monkeypatch.setattr(layers, name, SIZE // 2)
 
 
+async def prepare(c, on_failure="keep"):
+    declare(c.app, on_failure)
+    c.folder, evidence = tempfile.TemporaryDirectory(), Evidence(float)
+    c.config.directories, c.breaches = c.folder.name, evidence.mismatches
+    for custody in watch_blobs(c, evidence):
+        custody.follows_the_log = True
+    await crash_hosts(c)
+    await crash_sandboxes(c)
+
+
 async def begin(c, on_failure="keep"):
     """Gives a function that has a new session obey its arguments."""
-    declare(c.app, on_failure)
-    c.folder = tempfile.TemporaryDirectory()
-    c.config.directories, c.breaches = c.folder.name, await watched(c)
-    await crash_sandboxes(c)
+    await prepare(c, on_failure)
     c.session = await c.user.open("keeper")
     return lambda *words: turn(c.session, words)
 
@@ -161,14 +179,22 @@ async def play(do, upset):
     assert await step("inspect and drop", "lent") == picture(a="1", b="2", c="4")
     assert await step("drop", "lent") is None
     assert await step("forge", "made up", "", "x") is await step("forge", "far", "b", "x") is None
-    for verb, mark in ("inspect", "lent"), ("rewind", "base"), ("rewind", "made up"):
-        assert (await step(verb, mark)).endswith("has been dropped, or was never made")
-    for verb in "inspect", "drop":
-        assert await step(verb, "far") == (
-            "NotFound: the checkpoint 'x' is of the session 'b', which alone can use it"
-        )
+    for words in ("inspect", "lent"), ("rewind", "base"), ("rewind", "made up"), ("inspect", "far"):
+        assert (await step(*words)).endswith("has been dropped, or was never made")
+    assert await step("drop", "far") == (
+        "NotFound: the checkpoint 'x' is of the session 'b', which alone can drop it"
+    )
     assert await step("look") == picture(a="1", b="2")
     assert await step("labels") == ["the first's", "the fork's"]
+    for words in ("name", "latest"), ("put", "c", "5"), ("name", "latest"), ("put", "c", "6"):
+        assert await step(*words) is None
+    assert await step("take up", "main", "latest") == picture(a="1", b="2", c="5")
+    assert await step("put", "a", "") is await step("restart") is None
+    assert await step("take up", "main", "latest") == picture(b="2", c="5")
+    assert await step("forge", "it", "", "main") is await step("put", "b", "") is None
+    assert await step("inspect", "it") == picture(c="5")
+    assert await step("drop", "it") is await step("put", "d", "7") is None
+    assert await step("take up", "main", "nothing") == {}
 
 
 @pytest.mark.parametrize("on_failure", ["keep", "undo"])
@@ -251,7 +277,7 @@ async def test_checkpoints_outlast_their_sessions_failure_but_not_its_deletion(c
 
 
 def forget_kept_layers(patch):
-    patch.setattr(files, "chain", lambda snapshots, kept: snapshots)
+    patch.setattr(files, "kept_layers", lambda history: ())
 
 
 def compact_ended_agents_checkpoints_away(patch):
@@ -282,22 +308,18 @@ def slow_rewinds(patch, seconds):
     patch.setattr(DurableDirectory, "rewind", slow)
 
 
-@pytest.mark.parametrize("fault", ["none", "takeover", "sabotage"])
+@pytest.mark.parametrize("fault", ["none", "takeover"])
 @simulated(shards=1)
 async def test_a_drop_waits_for_another_agents_slow_fork(c, monkeypatch, fault):
     do = await begin(c)
     for words in ("put", "a", "1"), ("mark", "base"), ("restart",):
         await do(*words)
     slow_rewinds(monkeypatch, 2 * COMPACTED_S)
-    if fault == "sabotage":
-        monkeypatch.setattr(checkpoints, "is_in_use", lambda tree, name: False)
     await c.session.send(["drop beside", "base"])
     await asyncio.sleep(10)
     if fault == "takeover":
         await crash_hosts(c)
     await asyncio.sleep(2 * COMPACTED_S + 10)
-    if fault == "sabotage":
-        return await reach_state(c.session, "parked")
     assert (await c.session.next_event()).value == picture(a="1")
     await reach(lambda: not file_bytes(c), within_s=COMPACTED_S)
     assert not c.breaches
@@ -324,7 +346,7 @@ async def test_a_cancelled_rewind_changes_nothing(c, monkeypatch):
 async def test_checkpoints_count_against_a_sessions_limits_until_they_are_dropped(c, monkeypatch):
     do = await begin(c, "undo")
     monkeypatch.setattr(checkpoints, "CHECKPOINTS_MAX", 1)
-    monkeypatch.setattr(proposals, "SESSION_BLOBS_MAX", 5)
+    monkeypatch.setattr(checkpoints, "SESSION_BLOBS_MAX", 5)
     for words in ("put", "a", "1"), ("mark", "base"), ("restart",):
         assert await do(*words) is None
     assert "SESSION_BLOBS_MAX" in await do("put", "b", "2")

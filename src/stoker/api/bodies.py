@@ -15,6 +15,7 @@ from stoker.api.checks import check_labels, check_unambiguous, compacted, decode
 from stoker.errors import BadRequest
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
+from stoker.protocol.files import FilesReply
 from stoker.protocol.operations import OperationReply
 from stoker.protocol.outcomes import Failure
 from stoker.protocol.outputs import NOTES_MARK, split_output
@@ -133,6 +134,7 @@ Body = (
     | ClusterStats
     | Drained
     | OperationReply
+    | FilesReply
 )
 
 

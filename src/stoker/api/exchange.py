@@ -45,13 +45,13 @@ PARSERS = web.AppKey("parsers", Parsers)
 T = TypeVar("T")
 
 
-async def read_body(request: web.Request) -> bytes:
-    """The bytes of a JSON body. No form in a browser can send that content type.
+async def read_body(request: web.Request, content_type: str = "application/json") -> bytes:
+    """The bytes of a body, whose type must be one that no form in a browser can send.
 
     A large body waits for room in the host's budget, and holds it until the request ends.
     """
-    if request.content_type != "application/json":
-        raise BadRequest("send the body with `Content-Type: application/json`")
+    if request.content_type != content_type or "Content-Type" not in request.headers:
+        raise BadRequest(f"send the body with `Content-Type: {content_type}`")
     length, room = request.content_length, request[ROOM]
     if (length or 0) > BODY_BYTES_MAX:
         raise too_large("the request's body")

@@ -46,6 +46,8 @@ def describe() -> dict[str, Any]:
 
 def _operation(route: Route, schemas: Schemas) -> dict[str, Any]:
     def json(kind: type) -> dict[str, Any]:
+        if kind is bytes:
+            return {"application/octet-stream": {}}
         return {"application/json": {"schema": schemas[kind]}}
 
     events = {"text/event-stream": {"schema": {"type": "string"}}}

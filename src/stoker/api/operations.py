@@ -8,7 +8,8 @@ from stoker.api import queries
 from stoker.api.access import CALLER
 from stoker.api.checks import check_name, check_unambiguous, decode_body
 from stoker.api.exchange import read_body
-from stoker.api.routes import ROUTES, _ask_once, _operate, _route, _survey
+from stoker.api.files import ROUTES
+from stoker.api.routes import _ask_once, _operate, _route, _survey
 from stoker.config import InstanceConfig
 from stoker.errors import TooLarge
 from stoker.protocol import operations as op

@@ -54,6 +54,10 @@ def body_of(name: str) -> str:
     return rest if rest.startswith(LAYER_KIND) else ""
 
 
+def is_link(name: str) -> bool:
+    return name.partition("/")[2].startswith(LINK_KIND)
+
+
 def name_link(shard: int, uid: str, epoch: int, serial: int, body: str) -> str:
     """A session's own name for a body: `SHARD/kSESSION.EPOCH.SERIAL.BODY`. It uses none twice."""
     name = f"{shard}/{LINK_KIND}{session_mark(uid)}.{epoch}.{serial:x}.{body}"
@@ -99,6 +103,6 @@ def step_of(name: str) -> str:
 
 
 def parse_layer(name: str) -> LayerName:
-    """With or without its shard."""
-    session, epoch, number, _ = name.rpartition("/")[2].split(".")
+    """With or without its shard. A link is of the same layer as its body."""
+    session, epoch, number, _ = name.rpartition("/")[2].split(".")[-4:]
     return LayerName(session.removeprefix(LAYER_KIND), int(epoch), int(number, 16))

@@ -8,6 +8,7 @@ from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from math import inf
+from os import PathLike
 from random import Random, SystemRandom
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar, cast
@@ -24,6 +25,7 @@ from stoker.api.checks import (
     check_question,
     check_session_key,
 )
+from stoker.client import files
 from stoker.client.errors import PartialListing, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover, doubting
 from stoker.client.links import DirectLink, HostLink, HttpLink, session_of
@@ -43,7 +45,10 @@ from stoker.errors import (
 from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
 from stoker.protocol import requests
+from stoker.protocol.files import KeptName, KeptNames
 from stoker.protocol.requests import ClusterStats, Provisional, Sessions, State
+from stoker.protocol.sharding import id_in
+from stoker.workflow.checkpoints import Checkpoint
 from stoker.workflow.encoding.clients import (
     arguments_as_written_before,
     as_written_before,
@@ -52,6 +57,7 @@ from stoker.workflow.encoding.clients import (
     write_arguments,
     write_message,
 )
+from stoker.workflow.files import File
 
 if TYPE_CHECKING:
     import typing_extensions
@@ -459,6 +465,30 @@ class AsyncSession:
                 return found
             found += (json.decode(each.value, type=requests.ChatMessage) for each in page)
 
+    async def checkpoints(self) -> Sequence[KeptName]:
+        """The names that it has files under: its checkpoints, its uploads and its workspaces."""
+        return await files.kept_names(self)
+
+    def files(self, name: str) -> files.AsyncFiles:
+        """A handle on the files under one of those names. Nothing is sent."""
+        return files.AsyncFiles(self, name)
+
+    async def upload(
+        self,
+        source: bytes | str | PathLike[str],
+        *,
+        path: str = "",
+        name: str | None = None,
+        media_type: str = "",
+    ) -> File:
+        """Keep these bytes, or this local file, as the only file of a checkpoint. Returns once that
+        is durable. By default `name` is a new one, and `path` is the local file's own name."""
+        return await files.upload(self, source, path, name, media_type)
+
+    async def keep(self, name: str, source: Checkpoint) -> Checkpoint:
+        """Keep the files of any checkpoint of its tenant under a name of its own."""
+        return await files.keep(self, name, source)
+
     async def cancel(self) -> Status:
         """Cancel the agent, and let it clean up."""
         return await self._change(requests.Cancel(self.id, self.tenant))
@@ -512,6 +542,15 @@ class AsyncSession:
     ) -> Status:
         with doubting(doubt := Doubt(), warning, Conflict, NotFound):
             return await self._ask(request, Status, doubt)
+
+    async def _change_files(self, request: requests.FilesChange) -> None:
+        with doubting(doubt := Doubt(), "The request may have landed", Conflict, NotFound):
+            await self._ask(request, KeptNames, doubt)
+
+    @property
+    def _name(self) -> str:
+        """The id that its tenant knows it by."""
+        return id_in(self.id)
 
     async def _ask(
         self, request: requests.OfSession, kind: type[B], doubt: Doubt | None = None

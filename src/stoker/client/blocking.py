@@ -18,6 +18,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from stoker.client.asynchronous import ANY, AsyncClient, AsyncSession, Event, Question, T
 from stoker.client.errors import ClientClosed
+from stoker.client.files import AsyncFiles
 from stoker.client.forks import FORKABLES
 from stoker.errors import ConfigError
 from stoker.protocol.requests import Provisional
@@ -125,6 +126,21 @@ def _as_session(
     return call
 
 
+class Files(_Blocking):
+    """`AsyncFiles`, blocking."""
+
+    def __init__(self, thread: _Thread, twin: AsyncFiles) -> None:
+        self._thread, self._twin, self.name = thread, twin, twin.name
+
+    def __repr__(self) -> str:
+        return repr(self._twin)
+
+    list = _blocking(AsyncFiles.list)
+    read = _blocking(AsyncFiles.read)
+    download = _blocking(AsyncFiles.download)
+    drop = _blocking(AsyncFiles.drop)
+
+
 class Session(_Blocking):
     """`AsyncSession`, blocking."""
 
@@ -155,6 +171,12 @@ class Session(_Blocking):
     delete = _blocking(AsyncSession.delete)
     drop_events = _blocking(AsyncSession.drop_events)
     resume = _blocking(AsyncSession.resume)
+    checkpoints = _blocking(AsyncSession.checkpoints)
+    upload = _blocking(AsyncSession.upload)
+    keep = _blocking(AsyncSession.keep)
+
+    def files(self, name: str) -> Files:
+        return Files(self._thread, self._twin.files(name))
 
     def result(self, returns: type[T] = ANY, *, timeout_s: float | None = None) -> T:
         """Raises `TimeoutError` after `timeout_s`. The session carries on."""

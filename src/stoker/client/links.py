@@ -5,7 +5,7 @@ from collections.abc import AsyncGenerator, Awaitable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from math import inf
 from ssl import SSLContext
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar, cast
 from urllib.parse import quote, urlencode
 
 import aiohttp
@@ -18,6 +18,7 @@ from stoker.api import bodies, streams
 from stoker.api.bodies import Body, StreamItem
 from stoker.api.checks import DEFAULT_TENANT, check_message, check_value
 from stoker.client.errors import Unreachable
+from stoker.client.file_calls import call_for_files, part_in
 from stoker.client.forks import FORKABLES
 from stoker.client.transfers import current_transfer
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
@@ -25,6 +26,7 @@ from stoker.observe.overview import Overview
 from stoker.observe.watch import OverviewCache
 from stoker.protocol import operations as op
 from stoker.protocol import requests
+from stoker.protocol.files import BYTES_TYPE, FilePart
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.requests import ReadEvents, Request, Sessions
 from stoker.protocol.sharding import OWNED_HEADER, OWNER_HEADER, decode_owned, shard_of
@@ -168,6 +170,9 @@ def _call_for(request: Request) -> _HttpCall:
             return _HttpCall(method, path, requests.Drained, {})
     path, query = f"sessions/{request.session}", dict[str, Any](tenant=request.tenant)
     query["generation"] = request.generation or None
+    if isinstance(request, requests.OfFiles):
+        method, rest, reply, own_query, data = call_for_files(request)
+        return _HttpCall(method, f"{path}/{rest}", reply, query | own_query, data)
     match request:
         case requests.ReadGeneration(opening=opening):
             query["opening"] = int(opening)
@@ -212,6 +217,8 @@ def _call_for(request: Request) -> _HttpCall:
 def _headers_for(request: Request) -> dict[str, str] | None:
     if isinstance(request, ReadEvents | requests.DropEvents) and request.cursor_at:
         return {streams.EVENT_AT_HEADER: repr(request.cursor_at)}
+    if isinstance(request, requests.WriteFile):
+        return {op.REQUEST_ID_HEADER: request.request_id, "Content-Type": BYTES_TYPE}
     if isinstance(request, requests.ChangeWithId) and request.request_id:
         return {op.REQUEST_ID_HEADER: request.request_id}
     return None
@@ -358,6 +365,8 @@ class HttpLink:
                 raise _error_from(response.status, data)
             if session:
                 self._note_owner(session, response.headers)
+            if reply is FilePart:
+                return cast(T, part_in(data, response.headers))
             return msgspec.json.decode(data, type=reply)
 
     async def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:

@@ -21,6 +21,8 @@ from stoker.host.cluster.stopping import Stopping
 from stoker.host.core import events
 from stoker.host.execution.forker import AgentForker
 from stoker.host.execution.outline import Outline
+from stoker.host.files.borrowing import Borrower
+from stoker.host.files.service import FileService
 from stoker.host.moving.cleanup import Cleanup
 from stoker.host.moving.exporter import Exporter
 from stoker.host.moving.plan import plan_in
@@ -132,11 +134,14 @@ class Host:
             self._operations.biller,
         )
         self._live = LivePusher(ctx, rt, self._authority.catch_up)
+        managers = self._owned_shards.managers
+        borrower = Borrower(ctx, rt, managers, self.ask, self._open_ledger, self._spawn)
+        self._files = FileService(ctx, rt, borrower)
         self._router = RequestRouter(
             ctx,
             rt,
             service=SessionService(
-                rt, self._admission, self._program_for, peers, ctx.tenants, self._live
+                rt, self._admission, self._program_for, peers, ctx.tenants, self._live, self._files
             ),
             authority=self._authority,
             owned_shards=self._owned_shards,
@@ -422,6 +427,7 @@ class Host:
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
                 self._summarise(now)
+                self._files.stored.forget_old(now)
 
     def _claim_in_transit(self) -> None:
         """A node cannot list a step that has yet to reach it, so the link does."""

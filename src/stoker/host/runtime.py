@@ -38,7 +38,7 @@ from stoker.protocol.steps import Done
 _FLUSH = events.Flush()
 _REQUESTS = (
     events.Post, events.AnswerRequested, events.CancelRequested, events.CloseRequested,
-    events.Unpark, events.DropEventsRequested,
+    events.Unpark, events.DropEventsRequested, events.KeepRequested,
 )  # fmt: skip
 """No client may be told that one of these was done, if the core has failed to handle it."""
 
@@ -78,6 +78,7 @@ class Runtime:
         self.shards: dict[int, Shard] = {}
         self.on_turn_finished: Callable[[SessionState, list[Span], float], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None
+        self.borrow: Callable[[effects.Borrow], None] = lambda effect: None
         self._unjudged_bytes = 0
         self.gateway_requests = 0
         """Those whose connections this host holds. A drain waits for them."""
@@ -99,6 +100,7 @@ class Runtime:
             effects.TextStirred: self._stir_text,
             effects.AnswerCaller: lambda effect: effect.caller.on_result(effect.result),
             effects.Defer: self._defer,
+            effects.Borrow: self._borrow,
             effects.WakeAt: self._wake_at,
             effects.TurnEnded: self._keep_turn,
             StartAgent: self.executor.start,
@@ -170,6 +172,9 @@ class Runtime:
         session = effect.session
         resume = partial(self.handle, events.ResumeDeferred(session))
         self.executor.defer(session.tenant, session.uid, resume)
+
+    def _borrow(self, effect: effects.Borrow) -> None:
+        self.borrow(effect)
 
     def _stir_text(self, effect: effects.TextStirred) -> None:
         self.text_stirred.set()

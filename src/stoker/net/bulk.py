@@ -91,6 +91,8 @@ BETWEEN_NODES: Weighers = {
 def request_bytes(request: requests.Question) -> int:
     if type(request) is requests.Open:
         return len(request.args)
+    if type(request) is requests.WriteFile:
+        return len(request.data)
     if type(request) is direct.CallFor:
         return sum(map(len, request.call.messages))
     return len(request.value) if type(request) is requests.Send else 0

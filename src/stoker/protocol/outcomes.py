@@ -94,7 +94,16 @@ class Holds(Struct, array_like=True, gc=False, frozen=True):
     blobs: int = 0
     """How many the layers have in all."""
     checkpoint: str = ""
-    """The host's to write: the name under which the session keeps these files from now on."""
+    """The name under which the session keeps these files from now on. The host writes this field
+    and the next two."""
+    follower: str = ""
+    """The name that moves to these files, if it still follows the object or is `checkpoint`."""
+    object: str = ""
+    """What clients call the object: `CLASS@AGENT:NUMBER`."""
+
+    @property
+    def sets_a_name(self) -> bool:
+        return bool(self.checkpoint or self.follower)
 
 
 class Saved(Struct, array_like=True, gc=False, frozen=True, tag=30):

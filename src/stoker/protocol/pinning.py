@@ -9,7 +9,7 @@ from stoker.errors import Unavailable
 from stoker.protocol import requests as rq
 
 Poll = rq.Describe | rq.ReadEvents
-Change = rq.Open | rq.Send | rq.Cancel | rq.Close | rq.Resume | rq.DropEvents
+Change = rq.Open | rq.Send | rq.Cancel | rq.Close | rq.Resume | rq.DropEvents | rq.FilesChange
 Asker = Callable[[rq.OfSession], Awaitable[rq.Reply]]
 
 

@@ -10,6 +10,7 @@ from stoker.config import NodeConfig
 from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.direct import Called, CallFor
+from stoker.protocol.files import FilesReply
 from stoker.protocol.operations import (
     AddServer,
     CatchUp,
@@ -196,6 +197,62 @@ class ReadTimeline(SessionRequest):
     turn: int = 0
 
 
+class ListKept(SessionRequest):
+    """Replies with `KeptNames`."""
+
+
+class ListFiles(SessionRequest):
+    """Replies with `PathPage`."""
+
+    name: str
+    path: str = ""
+    deep: bool = False
+    after: str = ""
+
+
+class ReadFile(SessionRequest):
+    """Replies with `FilePart`. If the file has another `version` than one given: `Conflict`."""
+
+    name: str
+    path: str
+    offset: int = 0
+    length: int = 0
+    version: str = ""
+
+
+class LocateFiles(SessionRequest):
+    """Between hosts. Replies with `FilesFound`."""
+
+    name: str
+
+
+class WriteFile(SessionRequest):
+    """At offset 0 the name gets this one file, and at any other the file grows. This and the next
+    two reply with `KeptNames`, and of the copies that share a `request_id` only the first acts."""
+
+    name: str
+    path: str
+    offset: int
+    data: bytes
+    request_id: str = ""
+
+
+class KeepFiles(SessionRequest):
+    """The name gets the files of another name, in the session `source` or else in this one."""
+
+    name: str
+    source: str
+    source_name: str
+    request_id: str = ""
+
+
+class DropFiles(SessionRequest):
+    name: str
+    request_id: str = ""
+
+
+FilesChange = WriteFile | KeepFiles | DropFiles
+OfFiles = ListKept | ListFiles | ReadFile | LocateFiles | FilesChange
 Order = Literal["id", "updated", "slowest"]
 
 
@@ -488,16 +545,17 @@ class Oversize(Struct, tag=True, tag_field="type"):
 
 OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
-    | DropEvents | ReadMessages | ReadChats | ReadQuestions | ListGroup
+    | DropEvents | ReadMessages | ReadChats | ReadQuestions | ListGroup | OfFiles
 )  # fmt: skip
 ChangeWithId = (
     SetTenant | RemoveTenant | EnableToken | AddServer | RemoveServer | Drain | Cancel | Resume
-)
+    | FilesChange
+)  # fmt: skip
 """These have a `request_id`, since nothing else tells a late copy from a new request."""
 Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (
     SessionStatus | Events | TimelineReply | SessionGeneration | SessionList | ClusterStats
-    | Drained | Oversize | OperationReply
+    | Drained | Oversize | OperationReply | FilesReply
 )  # fmt: skip
 Question = Request | Compare | CallFor
 Answer = Reply | Compared | Called

@@ -29,7 +29,10 @@ from stoker.workflow.checkpoints import (
     checkpoint_in,
     is_checkpoint,
     is_rewind,
-    why_unusable,
+    is_take_up,
+    source_of,
+    why_absent,
+    why_not_droppable,
 )
 from stoker.workflow.tooling import Routine, Step
 from stoker.workspace.directory import DurableDirectory, on_the_spot
@@ -84,11 +87,6 @@ def _mark_programs() -> None:
     subprocess.Popen.__init__ = marked  # type: ignore[method-assign, assignment]
 
 
-def _refuse_if_unusable(checkpoint: Checkpoint, is_kept: bool) -> None:
-    if why := why_unusable(checkpoint, SESSION, is_kept):
-        raise NotFound(why)
-
-
 class Objects:
     def __init__(self, crash: bool, isolation: Isolation) -> None:
         """With `crash`, an object's sandbox is lost after each call that succeeds."""
@@ -97,20 +95,34 @@ class Objects:
         self._blobs, self._layers = MemoryBlobs(), count()
         self._checkpoints: dict[str, str] = {}
         """The manifest of each, by its name."""
+        self._followed: dict[str, str] = {}
+        """The object that each name follows."""
 
     def drop(self, checkpoint: Checkpoint) -> None:
-        _refuse_if_unusable(checkpoint, is_kept=True)
+        if why := why_not_droppable(checkpoint, SESSION):
+            raise NotFound(why)
         self._checkpoints.pop(checkpoint.name, None)
+        self._followed.pop(checkpoint.name, None)
+
+    def _move_names(self, call: Call, object: str, manifest: str) -> None:
+        if is_checkpoint(call):
+            self._checkpoints[name := checkpoint_in(call).name] = manifest
+            if is_take_up(call):
+                self._followed[name] = object
+            elif self._followed.get(name) != object:
+                self._followed.pop(name, None)
+        self._checkpoints |= {name: manifest for name, it in self._followed.items() if it == object}
 
     async def call(self, routine: Routine, call: Call, step: Step) -> Result:
         assert call.object is not None and step.object is not None
         kept, root = routine.keeping or keeping.Keeping(), manifest_in(call.object.state_version)
         own, rewinds_to = self._objects.setdefault(step.object, _RehearsedObject()), ""
-        if is_rewind(call):
-            wanted = checkpoint_in(call)
-            _refuse_if_unusable(wanted, wanted.name in self._checkpoints)
+        if is_rewind(call) and (wanted := source_of(call, self._checkpoints)):
+            if wanted.session != SESSION or wanted.name not in self._checkpoints:
+                raise NotFound(why_absent(wanted))
             own.held, rewinds_to = None, self._checkpoints[wanted.name]
-        elif is_checkpoint(call) and len(self._checkpoints) >= CHECKPOINTS_MAX:
+        is_new = is_checkpoint(call) and checkpoint_in(call).name not in self._checkpoints
+        if is_new and len(self._checkpoints) >= CHECKPOINTS_MAX:
             raise TooLarge(f"a session may keep {CHECKPOINTS_MAX:,} checkpoints: drop some")
         if kept.directory and not own.files:
             sweep(base := tempfile.gettempdir())
@@ -153,8 +165,7 @@ class Objects:
             if own.files:
                 pids = [os.getpid(), *(program.pid for program in own.programs())]
                 await own.files.save(result, layer_prefix("", 0, next(self._layers)), lambda: pids)
-            if is_checkpoint(call):
-                self._checkpoints[checkpoint_in(call).name] = manifest_in(result.state_version)
+                self._move_names(call, step.object, manifest_in(result.state_version))
             own.held = None if self._crash else held
             own.versions += (result.state_version,)
         if own.files and self._crash:

@@ -6,23 +6,24 @@ the files that the first leaves, and sends the second with them. See journal/che
 
 from __future__ import annotations
 
+from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
 from stoker.errors import BadRequest
+from stoker.protocol.files import check_kept_name
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Call, CallKind
-from stoker.workflow.keeping import CHECKPOINT, REWIND
+from stoker.workflow.keeping import CHECKPOINT, REWIND, TAKE_UP
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import current
 
 
 @dataclass(frozen=True, slots=True)
 class Checkpoint:
-    """The files that a directory had at one moment. They never change, and they last until this
-    is dropped or its session is deleted."""
+    """The files that a session keeps under a name, until that is dropped or the session deleted."""
 
     session: str
     """The id of the session that keeps the files."""
@@ -40,9 +41,11 @@ class Checkpoint:
         return pending.submit(_Drop(_call(msgspec.json.encode({"checkpoint": self})), turns, None))
 
 
-def new_checkpoint() -> Checkpoint:
+def new_checkpoint(name: str | None) -> Checkpoint:
+    """With no name, it gets one that is never used again."""
     run = current("making a checkpoint")
-    return Checkpoint(run.origin.session, f"{run.ids.getrandbits(96):024x}")
+    name = f"{run.ids.getrandbits(96):024x}" if name is None else check_kept_name(name)
+    return Checkpoint(run.origin.session, name)
 
 
 def _checkpoint(self: object, checkpoint: Checkpoint) -> Checkpoint:
@@ -52,39 +55,70 @@ def _checkpoint(self: object, checkpoint: Checkpoint) -> Checkpoint:
 def _rewind(self: object, checkpoint: Checkpoint) -> None: ...
 
 
-METHODS = {CHECKPOINT: _checkpoint, REWIND: _rewind}
+def _take_up(self: object, checkpoint: Checkpoint, first: Checkpoint | None) -> None: ...
+
+
+METHODS = {CHECKPOINT: _checkpoint, REWIND: _rewind, TAKE_UP: _take_up}
 """Every class with a directory is given these."""
+_SETS_A_NAME, _TAKES_FILES = (f".{CHECKPOINT}", f".{TAKE_UP}"), (f".{REWIND}", f".{TAKE_UP}")
 
 
 class _Arguments(msgspec.Struct):
     checkpoint: Checkpoint
+    first: Checkpoint | None = None
+
+
+def _arguments_of(call: Call) -> _Arguments:
+    try:
+        return msgspec.json.decode(call.args, type=_Arguments)
+    except msgspec.DecodeError:
+        return _Arguments(Checkpoint("", ""))
 
 
 def checkpoint_in(call: Call) -> Checkpoint:
     """The one that a checkpoint, a rewind or a drop is about. It is blank if that is no such value,
     as when it came from a future of another type."""
-    try:
-        return msgspec.json.decode(call.args, type=_Arguments).checkpoint
-    except msgspec.DecodeError:
-        return Checkpoint("", "")
+    return _arguments_of(call).checkpoint
+
+
+def source_of(call: Call, kept: Container[str]) -> Checkpoint | None:
+    """Whose files a rewind takes, in a session that keeps these names. None if it takes up a name
+    that is new, and has nothing to begin with."""
+    given = _arguments_of(call)
+    is_new = is_take_up(call) and given.checkpoint.name and given.checkpoint.name not in kept
+    return given.first if is_new else given.checkpoint
 
 
 def is_checkpoint(call: Call) -> bool:
-    return call.object is not None and call.name.endswith(f".{CHECKPOINT}")
+    """Whether the call leaves its object's files under a name."""
+    return call.object is not None and call.name.endswith(_SETS_A_NAME)
 
 
 def is_rewind(call: Call) -> bool:
-    return call.object is not None and call.name.endswith(f".{REWIND}")
+    """Whether the call gives its object a checkpoint's files."""
+    return call.object is not None and call.name.endswith(_TAKES_FILES)
 
 
-def why_unusable(checkpoint: Checkpoint, session: str, is_kept: bool) -> str:
-    """Empty if the session with this id may use it."""
+def is_take_up(call: Call) -> bool:
+    """It is both of those, and the name then follows the object."""
+    return call.name.endswith(f".{TAKE_UP}")
+
+
+def why_absent(checkpoint: Checkpoint) -> str:
     if not checkpoint.name:
         return "that is not a stoker.Checkpoint"
     name, owner = checkpoint.name[:80], checkpoint.session[:80]
+    return f"the checkpoint {name!r} of the session {owner!r} has been dropped, or was never made"
+
+
+def why_not_droppable(checkpoint: Checkpoint, session: str) -> str:
+    """Empty if the session with this id may drop it."""
+    if not checkpoint.name:
+        return why_absent(checkpoint)
+    name, owner = checkpoint.name[:80], checkpoint.session[:80]
     if checkpoint.session != session:
-        return f"the checkpoint {name!r} is of the session {owner!r}, which alone can use it"
-    return "" if is_kept else f"the checkpoint {name!r} has been dropped, or was never made"
+        return f"the checkpoint {name!r} is of the session {owner!r}, which alone can drop it"
+    return ""
 
 
 def _call(args: bytes) -> Call:

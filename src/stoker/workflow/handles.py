@@ -25,7 +25,7 @@ from stoker.workflow.encoding.holes import FutureJson, chats_among, fill
 from stoker.workflow.encoding.purposes import PURPOSE, Purpose, encoding_for
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
-from stoker.workflow.keeping import CHECKPOINT, REWIND, SAVE
+from stoker.workflow.keeping import CHECKPOINT, REWIND, SAVE, TAKE_UP
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
@@ -345,8 +345,8 @@ class StatefulObject(Owned):
         saved = self._methods[SAVE]._start((), {}, Limits(), self)
         saved.add_done_callback(lambda done: done.cancelled() or done.exception())
 
-    def _start_checkpoint(self) -> Future[Checkpoint]:
-        return self._methods[CHECKPOINT]._start((new_checkpoint(),), {}, Limits(), self)
+    def _start_checkpoint(self, name: str | None = None) -> Future[Checkpoint]:
+        return self._methods[CHECKPOINT]._start((new_checkpoint(name),), {}, Limits(), self)
 
     def _start_rewind(self, checkpoint: Checkpoint | Future[Checkpoint]) -> Future[None]:
         return self._methods[REWIND]._start((checkpoint,), {}, Limits(), self)
@@ -401,16 +401,27 @@ class _ObjectParameter(NamedTuple):
 
 
 def _fork(cls: Any, checkpoint: Checkpoint, /, *args: Any, **kwargs: Any) -> Awaitable[Any]:
-    """A new object whose first call is a rewind. That starts at once, so no later drop is first."""
     current(f"{cls.__name__}.fork()")
-    made = cls(*args, **kwargs)
-    if REWIND not in made._methods:
-        raise ConfigError(f"{cls.__name__} has no directory, so it cannot be forked")
-    rewound = made._start_rewind(checkpoint)
+    return _begun_with(cls(*args, **kwargs), REWIND, checkpoint)
+
+
+def _kept(
+    cls: Any, name: str, /, *args: Any, first: Checkpoint | None = None, **kwargs: Any
+) -> Awaitable[Any]:
+    current(f"{cls.__name__}.kept()")
+    named = new_checkpoint(name or "")
+    return _begun_with(cls(*args, **kwargs), TAKE_UP, named, first)
+
+
+def _begun_with(made: StatefulObject, method: str, *args: Any) -> Awaitable[Any]:
+    """A new object whose first call is a rewind. That starts at once, so no later drop is first."""
+    if method not in made._methods:
+        raise ConfigError(f"{made._name} has no directory, so it cannot take a checkpoint's files")
+    rewound = made._methods[method]._start(args, {}, Limits(), made)
 
     async def ready() -> StatefulObject:
         await rewound
-        return made  # type: ignore[no-any-return]
+        return made
 
     return ready()
 
@@ -430,6 +441,7 @@ def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]
         return StatefulObject(run, cls.__name__, methods, data, holes)
 
     cls.__new__ = staticmethod(new)
-    if REWIND in methods and not hasattr(cls, "fork"):
-        cls.fork = classmethod(_fork)
+    for name, function in (("fork", _fork), ("kept", _kept)) if REWIND in methods else ():
+        if not hasattr(cls, name):
+            setattr(cls, name, classmethod(function))
     setattr(cls, OWN_CODEC, _ObjectParameter(cls.__name__, methods))

@@ -18,8 +18,8 @@ OnFailure = Literal["undo", "keep"]
 KEEP_WARM_S = 1800.0
 SAVE = "_save"
 """The method, which does nothing, that follows a failed call to commit what that has kept."""
-CHECKPOINT, REWIND = "_checkpoint", "_rewind"
-"""The methods behind `checkpoint` and `rewind`, which a class may have its own of."""
+CHECKPOINT, REWIND, TAKE_UP = "_checkpoint", "_rewind", "_take_up"
+"""The methods behind `checkpoint`, `rewind` and `kept`, which a class may have its own of."""
 
 CURRENT: ContextVar[str] = ContextVar("stoker.directory", default="")
 

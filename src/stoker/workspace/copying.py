@@ -12,7 +12,7 @@ from stoker.errors import TooLarge
 from stoker.workspace import layers
 from stoker.workspace.attributes import Attributes, attributes_of, set_attributes
 from stoker.workspace.disk import FILE, Cursor, PathChanged, open_in, split
-from stoker.workspace.layers import Extent, Item, Layer, Manifest, digest_of, find
+from stoker.workspace.layers import Extent, Item, Layer, Manifest, digest_of, find, place_of
 from stoker.workspace.scanning import FileStamp, ScannedTree
 
 
@@ -190,10 +190,8 @@ class Unpacker:
     def _want(self, path: bytes, item: Item) -> None:
         offset = 0
         for digest in item.digests():
-            height, manifest = next(
-                (n, it.manifest) for n, it in enumerate(self._stack) if digest in it.manifest.pieces
-            )
-            place = manifest.pieces[digest]
+            height, place = place_of(self._stack, digest)
+            manifest = self._stack[height].manifest
             pack = manifest.packs[place.pack] if place.pack < len(manifest.packs) else height
             self.uses.setdefault(pack, []).append((path, offset, place))
             offset += place.size

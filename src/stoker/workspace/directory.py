@@ -34,8 +34,8 @@ from stoker.workspace import layers
 from stoker.workspace.copying import Packer, Unpacker, differing
 from stoker.workspace.excluding import Exclusion
 from stoker.workspace.folders import OwnedFolder
-from stoker.workspace.layers import ITEM_BYTES, Layer, compress, cost_of, find, layers_to_keep
-from stoker.workspace.scanning import TOP, ScannedTree
+from stoker.workspace.layers import ITEM_BYTES, TOP, Layer, compress, cost_of, find, layers_to_keep
+from stoker.workspace.scanning import ScannedTree
 from stoker.workspace.watching import mapped_inodes, open_inodes
 
 T = TypeVar("T")

@@ -16,6 +16,8 @@ from stoker.limits import MIB
 from stoker.protocol import stored
 from stoker.workspace.attributes import Attributes
 
+TOP = b"files"
+"""Every path begins with it. So the directory itself is saved like anything in it."""
 PIECE_BYTES, PACK_BYTES = MIB, 16 * MIB
 INLINE_BYTES_MAX = MIB
 """A layer's last pack goes inside its manifest if it is no larger, so most calls write one blob."""
@@ -100,6 +102,14 @@ def find(layers: Sequence[Layer], path: bytes) -> Item | None:
         if path in (items := layer.manifest.items):
             return items[path]
     return None
+
+
+def place_of(layers: Sequence[Layer], digest: bytes) -> tuple[int, Extent]:
+    """The height of the layer that has a piece, and where it is in that."""
+    for height, layer in enumerate(layers):
+        if place := layer.manifest.pieces.get(digest):
+            return height, place
+    raise LookupError("no layer has a piece that a file needs")
 
 
 def layers_to_keep(layers: Sequence[Layer], new_cost: int, whole_cost: int) -> int:

@@ -12,10 +12,9 @@ from stoker.errors import TooLarge
 from stoker.limits import DIRECTORY_FILES_MAX
 from stoker.workspace.disk import Cursor, names_in, split
 from stoker.workspace.excluding import Exclusion
+from stoker.workspace.layers import TOP
 from stoker.workspace.watching import Watcher, times_show_writes
 
-TOP = b"files"
-"""Every path begins with it. So the directory itself is saved like anything in it."""
 TICK_NS, COARSE_TICK_NS = 20_000_000, 2_000_000_000
 """Two writes that are this close may give a file the same times. The second is for file systems
 that count in seconds."""

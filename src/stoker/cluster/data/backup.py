@@ -16,7 +16,7 @@ from typing import NamedTuple, cast
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from stoker.blobs.names import parse_name
+from stoker.blobs.sharing import distinct_bytes
 from stoker.cluster.data import backup_blobs
 from stoker.cluster.data.backup_blobs import BlobsGone
 from stoker.cluster.data.backup_file import (
@@ -141,7 +141,7 @@ async def _back_up(
                         keys += len(page.items)
                         needed = await blobs_needed(ledgers[page.position], page.items)
                         names[page.position] |= dict.fromkeys(it for it in needed if it not in lost)
-                write(End(list(chain(*names)), list(map(len, names))))
+                write(End(list(chain(*names)), list(map(len, names)), shares=True))
             await backup_blobs.save_blobs(ledgers, list(map(list, names)), file)
     return keys
 
@@ -348,7 +348,7 @@ def _blob_bytes(path: Path, saved: SavedBlobs) -> Counter[int]:
     """By ledger. Hosts move the histories of a backup from before blobs into blobs."""
     sizes = Counter[int]()
     for position, names in enumerate(saved.by_ledger):
-        sizes[position] = sum(parse_name(name).size for name in names)
+        sizes[position] = distinct_bytes(names)
     for page in () if saved.by_ledger else _pages_in(path):
         histories = (value for key, value in page.items if key.startswith((b"chunk/", b"log/")))
         sizes[page.position] += sum(map(len, histories))

@@ -2,18 +2,20 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from functools import partial
+from itertools import chain
 from typing import BinaryIO
 
 from stoker.blobs.calls import batches
 from stoker.blobs.interface import KEEP_S, BlobMissing, Blobs, BlobsUnavailable
+from stoker.blobs.sharing import distinct, first_of_each_body
 from stoker.cluster.data.backup_file import SavedBlobs
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Ledger
 from stoker.ledger.retry import with_retries
 
-_BATCHES_A_CALL = 16
+_BATCHES_A_CALL, _LINKED_BATCHES_A_CALL = 16, 256
 
 Names = Sequence[Sequence[str]]
 """The names of the blobs of each ledger."""
@@ -48,17 +50,21 @@ async def pinned(ledgers: Sequence[Ledger]) -> AsyncIterator[None]:
 
 
 async def save_blobs(ledgers: Sequence[Ledger], names: Names, file: BinaryIO) -> None:
-    """Raises `BlobsGone` with all that no member has."""
-    missing: set[str] = set()
-    for store, batch in _calls(ledgers, names):
-        try:
-            file.writelines(await _get(store, batch))
-        except BlobMissing:
-            for name in batch:
-                try:
-                    file.writelines(await _get(store, [name]))
-                except BlobMissing:
-                    missing.add(name)
+    """Write each body once. Raises `BlobsGone` with all the names that no member has."""
+    unwritten, missing = set(distinct(chain(*names))), set[str]()
+    for ledger, own in zip(ledgers, names, strict=True):
+        wanted, gone = [name for name in own if name in unwritten], set[str]()
+        unwritten.difference_update(wanted)
+        for batch in batches(wanted, _BATCHES_A_CALL):
+            try:
+                file.writelines(await _get(ledger.blobs, batch))
+            except BlobMissing:
+                for name in batch:
+                    try:
+                        file.writelines(await _get(ledger.blobs, [name]))
+                    except BlobMissing:
+                        gone.add(name)
+        missing.update(name for name, first in first_of_each_body(own).items() if first in gone)
     if missing:
         raise BlobsGone(missing)
 
@@ -80,10 +86,8 @@ async def check_room(ledgers: Sequence[Ledger], sizes: Mapping[int, int]) -> Non
 
 
 async def restore_blobs(ledgers: Sequence[Ledger], saved: SavedBlobs) -> None:
-    for store, batch in _calls(ledgers, saved.by_ledger):
-        await with_retries(partial(store.put, {name: saved[name] for name in batch}))
-
-
-def _calls(ledgers: Sequence[Ledger], names: Names) -> Iterator[tuple[Blobs, list[str]]]:
-    for ledger, own in zip(ledgers, names, strict=False):
-        yield from ((ledger.blobs, batch) for batch in batches(own, _BATCHES_A_CALL))
+    for ledger, names in zip(ledgers, saved.by_ledger, strict=False):
+        for batch in batches(firsts := distinct(names), _BATCHES_A_CALL):
+            await with_retries(partial(ledger.blobs.put, {name: saved[name] for name in batch}))
+        for batch in batches(sorted({*names} - {*firsts}), _LINKED_BATCHES_A_CALL):
+            await with_retries(partial(ledger.blobs.link, batch))

@@ -1,7 +1,8 @@
 """A backup's file: one checksummed Zstandard stream of length-prefixed records, and then blobs.
 
 The records are a header, pages of keys, and an end that lists the blobs. Those follow as they are,
-since their names give their sizes and checksums, so one can be read without the rest.
+since their names give their sizes and checksums, so one can be read without the rest. Names that
+share a body share its bytes too.
 """
 
 import contextlib
@@ -16,6 +17,7 @@ import zstandard
 from msgspec import Struct
 
 from stoker.blobs.names import is_whole, parse_name
+from stoker.blobs.sharing import distinct, first_of_each_body
 from stoker.cluster.data.shape import Shape
 from stoker.errors import ConfigError
 from stoker.ledger import checksums
@@ -53,10 +55,16 @@ class End(Struct, tag=True):
     blobs: list[str] = []
     counts: list[int] = []
     """How many of them each ledger has, in order."""
+    shares: bool = False
+    """Only the first name of each body has bytes in the file. Before format 6 every name had."""
+
+    @property
+    def written(self) -> list[str]:
+        return distinct(self.blobs) if self.shares else self.blobs
 
     @property
     def blob_sizes(self) -> list[int]:
-        return [parse_name(name).size for name in self.blobs]
+        return [parse_name(name).size for name in self.written]
 
 
 _RECORD: Any = Header | Page | End
@@ -142,7 +150,9 @@ class SavedBlobs(Mapping[str, bytes]):
         names = iter(end.blobs)
         self.by_ledger = [list(islice(names, count)) for count in end.counts]
         self._path = path
-        self._starts = dict(zip(end.blobs, starts, strict=False))
+        self._written = dict(zip(end.written, starts, strict=False))
+        firsts = first_of_each_body(end.blobs)
+        self._starts = {name: self._written[first] for name, first in firsts.items()}
 
     def __getitem__(self, name: str) -> bytes:
         try:
@@ -162,5 +172,5 @@ class SavedBlobs(Mapping[str, bytes]):
         return len(self._starts)
 
     def check(self) -> None:
-        for name in self:
+        for name in self._written:
             self[name]

@@ -76,8 +76,10 @@ def reshard(path: Path, out: Path, shards: int) -> None:
                 items = [(it.key, it.value) for it in writes if isinstance(it, Put)]
                 for position in range(len(cells)):
                     write(Page(position, items))
-            write(End([name for it in cells for name in it.blobs], [len(it.blobs) for it in cells]))
-        file.writelines(read() for cell in cells for read in cell.blobs.values())
+            names = [name for it in cells for name in it.blobs]
+            write(end := End(names, [len(it.blobs) for it in cells], shares=True))
+        reads = {name: read for cell in cells for name, read in cell.blobs.items()}
+        file.writelines(reads[name]() for name in end.written)
 
 
 def earlier_ids(items: Items) -> dict[int, set[str]]:

@@ -481,7 +481,14 @@ class Agents:
             for future in agent.futures.values():
                 self._calls.freeze(future)
         calls = (tree.todo, tree.held, tree.paused, tree.receivers, tree.questions, tree.loans)
-        for queue in (*calls, tree.unlaunched, tree.dormant, tree.withheld, tree.ends):
+        for queue in (
+            *calls,
+            tree.pinning,
+            tree.unlaunched,
+            tree.dormant,
+            tree.withheld,
+            tree.ends,
+        ):
             queue.clear()
 
     def abandon(self, tree: AgentTree, for_good: bool) -> None:

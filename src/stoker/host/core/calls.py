@@ -38,7 +38,7 @@ from stoker.host.storage.records import (
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import OutcomeStatus, failed
 from stoker.workflow.calls import FROM_THE_USER, Call, CallKind
-from stoker.workflow.checkpoints import checkpoint_in, why_unusable
+from stoker.workflow.checkpoints import checkpoint_in, why_not_droppable
 from stoker.workflow.encoding.outlines import ask_the_same
 
 STEPS_BEYOND_SLOTS = 32
@@ -122,13 +122,12 @@ class CallHandler:
     def _drop(self, tree: AgentTree, future: FutureState) -> None:
         """Its entry may not commit with its record, so a drop of what is gone must succeed."""
         session, name = future.owner.session, (given := checkpoint_in(future.call)).name
-        if why := why_unusable(given, session.name, is_kept=True):
+        if why := why_not_droppable(given, session.name):
             self._proposals.settle(future, OutcomeStatus.FAILED, failed("NotFound", why).value)
-        elif checkpoints.is_in_use(tree, name):
+        elif checkpoints.is_in_use(session, tree, name):
             tree.drops[future] = None
         else:
-            if name in (kept := session.history.kept) and name not in tree.dropped:
-                tree.dropped = frozenset((name, *filter(kept.__contains__, tree.dropped)))
+            if name in session.history.kept:
                 self._proposals.propose(session, Kept(name))
             self._proposals.settle(future, OutcomeStatus.OK, b"null")
 
@@ -227,6 +226,7 @@ class CallHandler:
 
     def unhold(self, tree: AgentTree, future: FutureState) -> None:
         tree.paused.pop(future, None)
+        tree.pinning.pop(future, None)
         for name, queue in list(tree.held.items()):
             queue.pop(future, None)
             _note_unsent(tree, future)

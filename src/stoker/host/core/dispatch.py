@@ -195,11 +195,7 @@ class Dispatch:
 
     def route(self, step: StepState) -> None:
         if step.stateful:
-            if refusal := checkpoints.refusal_of(step):
-                self._proposals.resolve(step, refusal)
-            else:
-                move(self._state, step, UNBOUND)
-            return
+            return move(self._state, step, UNBOUND)
         if step.sends:
             step.home = self._home(step)
         if (server := self.place(step) or self._last_resort(step)) is not None:

@@ -4,13 +4,14 @@ from collections import deque
 
 from msgspec import Struct
 
-from stoker.host.core.state import DirectCaller, SessionState
+from stoker.host.core.state import DirectCaller, FutureState, SessionState
 from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.records import Item
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
 from stoker.protocol.requests import Span
 from stoker.protocol.steps import Tokens
+from stoker.workflow.checkpoints import Checkpoint
 
 
 class SendToNode(Struct, gc=False):
@@ -37,6 +38,13 @@ class Defer(Struct, gc=False):
     """Give the session a `Resume` when its tenant's turn comes."""
 
     session: SessionState
+
+
+class Borrow(Struct, gc=False):
+    """Link another session's files for this rewind. `Borrowed` follows, if it still waits."""
+
+    future: FutureState
+    checkpoint: Checkpoint
 
 
 class WakeAt(Struct, gc=False):
@@ -78,6 +86,7 @@ Effect = (
     | Append
     | Notify
     | Defer
+    | Borrow
     | WakeAt
     | TurnEnded
     | StartAgent

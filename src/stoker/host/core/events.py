@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from stoker.host.core.state import DirectCaller, FutureState, SessionState, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
+from stoker.host.storage import records
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
 from stoker.host.storage.stored import Stored
@@ -160,6 +161,23 @@ class DropEventsRequested(Struct):
     through: int
 
 
+class KeepRequested(Struct):
+    """A client sets or drops a name. The session may have ended, but not be about to be deleted."""
+
+    session: SessionState
+    kept: records.Kept
+
+
+class Borrowed(Struct):
+    """The answer to `Borrow`: the files, or the kind and the message of the call's failure."""
+
+    session: SessionState
+    future: FutureState
+    files: records.Kept | None
+    kind: str = ""
+    why: str = ""
+
+
 class Listen(Struct):
     """A client is about to watch its live text."""
 
@@ -262,7 +280,7 @@ Event = (
     ShardTaken | ShardRead | ShardLeaving | ShardLost | Unload | RecordsCommitted
     | OpenRequested | Loaded | Recovered | Replay | ReadFailed | EvictRequested | Deleted
     | Wake | Post | CancelRequested | CloseRequested | Unpark | DropEventsRequested | Listen | Watch
-    | ReleaseSandbox | ResumeDeferred | AnswerRequested
+    | ReleaseSandbox | ResumeDeferred | AnswerRequested | KeepRequested | Borrowed
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused

@@ -90,6 +90,7 @@ def _check_tree(state: HostState, session: SessionState, tree: AgentTree) -> Non
         *(f for borrowers in tree.loans.values() for f in borrowers.waiting),
         *tree.sleeps,
         *tree.drops,
+        *tree.pinning,
         *(f for q in tree.held.values() for f in q),
     }
     for agent in agents:

@@ -85,6 +85,8 @@ class HostCore:
             ev.CloseRequested: lambda e: sessions.close(e.session, "closed"),
             ev.Unpark: lambda e: sessions.resume(e.session, e.request_id, e.abandons_turn),
             ev.DropEventsRequested: lambda e: sessions.drop_events(e.session, e.through),
+            ev.KeepRequested: lambda e: proposals.propose(e.session, e.kept),
+            ev.Borrowed: lambda e: sessions.pins.on_borrowed(e.future, e.files, e.kind, e.why),
             ev.Listen: self._on_listen,
             ev.Watch: self._on_watch,
             ev.ReleaseSandbox: lambda e: bindings.release(e.session),

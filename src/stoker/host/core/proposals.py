@@ -1,8 +1,9 @@
 """Outcomes on their way to the ledger. Nothing acts on one until it has committed.
 
-An agent ignores the outcome of a call that it has cancelled. But two outcomes count without it: a
-lent object's new state, and an answer, which is confirmed to its sender. Those are proposed only
-when the agent has had every earlier entry and still wants them. See journal/cancel-races.md.
+An agent ignores the outcome of a call that it has cancelled. But three outcomes count without it: a
+lent object's new state, files that are kept under a name, and an answer, which is confirmed to its
+sender. Those are proposed only when the agent has had every earlier entry and still wants them.
+See journal/cancel-races.md.
 """
 
 import logging
@@ -30,11 +31,12 @@ from stoker.host.storage.records import (
     Decided,
     Delivered,
     EventEmitted,
+    Kept,
     QuestionAnswered,
     Rebound,
     Record,
 )
-from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
+from stoker.limits import MIB, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, Saved, failed
 from stoker.workflow.calls import Call, CallKind
 
@@ -45,6 +47,7 @@ UNSETTLED_BYTES_MAX = MIB
 session that had put hundreds of megabytes there."""
 CANCEL_WAIT_S = 30.0
 """How long a cancelled session waits for room for an event or a result. Most pauses are shorter."""
+_NOT_AWAITED = Rebound, Saved, Kept
 
 
 class Proposals:
@@ -63,10 +66,12 @@ class Proposals:
             return
         size = logged_size(record)
         self._state.proposed_bytes += size
-        if type(record) not in (Rebound, Saved):  # No agent waits for a binding's records.
+        if type(record) not in _NOT_AWAITED:
             assert not session.finishing, "no record may follow a session's end"
             session.unsettled += 1
             session.unsettled_bytes += size
+        elif type(record) is Kept:
+            session.keeping += 1
         if session.shard.owned:
             self._outbox.append(Append(session.shard.number, (session.id, record), size))
 
@@ -86,7 +91,12 @@ class Proposals:
 
     def conclude(self, future: FutureState, outcome: Entry | QuestionAnswered) -> None:
         """Later outcomes queue behind one that waits, or a busy agent might never catch up."""
-        agent, counts_anyway = future.owner, isinstance(outcome, QuestionAnswered) or outcome.lent
+        agent = future.owner
+        counts_anyway = (
+            type(outcome) is not Entry
+            or outcome.lent
+            or (outcome.holds and outcome.holds.sets_a_name)
+        )
         if agent.queued or (counts_anyway and agent.is_behind):
             agent.queued.append((future, outcome))
         elif counts_anyway and future.unwanted:
@@ -186,12 +196,8 @@ class Proposals:
             return
         if self.refuse_if_full(future, result.size):
             return
-        if result.holds:
-            if result.holds.added and _blobs_with(step, result) > SESSION_BLOBS_MAX:
-                limit = f"{SESSION_BLOBS_MAX} blobs (SESSION_BLOBS_MAX)"
-                result = failed("TooLarge", f"a session's files and checkpoints may take {limit}")
-            else:
-                result = checkpoints.with_its_name(step, result)
+        if result.holds and result.holds.layers:
+            result = checkpoints.with_its_names(step, result)
         step.result = result
         if future.call.keeps and result.status is OutcomeStatus.OK:
             note_saved(step)
@@ -243,18 +249,6 @@ def _may_use_reserve(call: Call) -> bool:
     if call.kind is CallKind.METHOD:
         return call.name.endswith(".read")
     return call.kind not in (CallKind.MODEL, CallKind.TOOL)
-
-
-def _blobs_with(step: StepState, result: Result) -> int:
-    """How many the session's directories and checkpoints would have with this result."""
-    session, item = step.session, step.future.call.object
-    assert session.tree is not None and item is not None and result.holds is not None
-    newest = [entry for agent in session.tree.live.values() for entry in agent.states.values()]
-    newest += (loan.saved for loans in session.history.loans.values() for loan in loans.values())
-    others = (each for each in newest if each and each.state_version != item.state_version)
-    held = [result.holds, *(each.holds for each in others if each.holds and each.state)]
-    layers = [layer for holds in held for layer in holds.layers]
-    return sum(holds.blobs for holds in held) + checkpoints.blobs_only_kept(session, layers)
 
 
 def _entry(future: FutureState, status: OutcomeStatus, value: bytes, at: float) -> Entry:

@@ -10,6 +10,7 @@ from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import STEP_KINDS, CallHandler
 from stoker.host.core.effects import Defer, Notify, Outbox, notify
 from stoker.host.core.loans import Loans
+from stoker.host.core.pins import Pins
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.replies import surplus_through
 from stoker.host.core.salts import Salts
@@ -29,9 +30,11 @@ from stoker.host.storage.records import (
     EventEmitted,
     Finished,
     Halted,
+    Kept,
     Left,
     Lent,
     Opened,
+    Pinned,
     Posted,
     QuestionAnswered,
     Rebound,
@@ -67,6 +70,8 @@ CALLS_AT_ONCE = 32
 """How many of a session's calls one event acts on. The rest wait for its tenant's next turn."""
 CLEAN_UP_BYTES = 256_000
 """What a cancelled session may still store while its tenant is paused."""
+_NOT_AWAITED = frozenset((Rebound, Saved, Traced, Kept))
+"""No agent waits for these records, so they are never `unsettled`."""
 
 
 class SessionHandler:
@@ -90,6 +95,7 @@ class SessionHandler:
         self._agents = agents
         self._salts = salts
         self._loans = Loans(state, proposals)
+        self.pins = Pins(state, outbox, proposals)
 
     # Coming into memory, and leaving it
 
@@ -328,7 +334,7 @@ class SessionHandler:
             if tree.premises and not (future.has_waited or _was_sent(tree, future)):
                 future.has_waited = True
                 tree.premises[-1][1].append(future)
-            else:
+            elif future.call.object is None or self.pins.admits(session, tree, future):
                 self._calls.offer(tree, future)
             return
         if future.call.kind is CallKind.AGENT:
@@ -507,15 +513,8 @@ class SessionHandler:
         unrun = session.history.unrun
         entry = session.history.apply(record)
         session.uncompacted.append(record)
-        if type(record) is Rebound:
-            self._bindings.on_committed(session)
-            if session.finishing or session.parked:
-                self._bindings.release(session)
-            return
-        if type(record) is Saved:
-            return
-        if type(record) is Traced:
-            return session.tracing.remove(record)
+        if type(record) in _NOT_AWAITED:
+            return self._on_not_awaited(session, record)
         session.unsettled -= 1
         session.unsettled_bytes -= size
         if type(record) is Halted and not record.reason:
@@ -534,6 +533,16 @@ class SessionHandler:
             if entry is None or tree.held or tree.withheld or tree.unlaunched:
                 # Otherwise its agent stirs it, once that has had the entry.
                 self._state.stirred[session] = None
+
+    def _on_not_awaited(self, session: SessionState, record: Record) -> None:
+        if type(record) is Rebound:
+            self._bindings.on_committed(session)
+            if session.finishing or session.parked:
+                self._bindings.release(session)
+        elif type(record) is Traced:
+            session.tracing.remove(record)
+        elif type(record) is Kept:
+            session.keeping -= 1
 
     def _on_resumed(self, session: SessionState, unrun: dict[str, int]) -> None:
         session.touched_s, session.parked = self._state.now, None
@@ -556,6 +565,8 @@ class SessionHandler:
                 self._turns.begin(session)
             case Lent() if session.tree is not None:
                 self._loans.on_lent(session, session.tree, record)
+            case Pinned() if session.tree is not None:
+                self.pins.on_committed(session.tree, record)
             case Began() | Decided() if session.tree is not None:
                 if (premises := session.tree.premises) and premises[0][0] is record:
                     session.tree.todo.extend(premises.popleft()[1])

@@ -143,8 +143,8 @@ class AgentTree:
     loans: dict[tuple[str, int], Borrowers] = field(default_factory=dict)
     drops: dict[FutureState, None] = field(default_factory=dict)
     """Calls that wait to drop a checkpoint which may be in use."""
-    dropped: frozenset[str] = frozenset()
-    """Among these are the names of all checkpoints whose drop is on its way to the ledger."""
+    pinning: dict[FutureState, None] = field(default_factory=dict)
+    """Rewinds that wait for their pins."""
     last_receive: int | None = None
     """The index of the latest call that was handed a message."""
     known: LooseEnds = NO_LOOSE_ENDS
@@ -187,7 +187,7 @@ class AgentTree:
     @property
     def busy(self) -> bool:
         """Something is under way besides timers, receives and questions."""
-        return bool(self.steps or self.unfed or self.dormant) or any(
+        return bool(self.steps or self.unfed or self.dormant or self.pinning) or any(
             (self.todo, self.held, self.paused, self.withheld, self.ends, self.unlaunched)
         )
 
@@ -249,6 +249,9 @@ class SessionState:
     unsettled: int = 0
     """Records proposed, bindings aside, that have not committed."""
     unsettled_bytes: int = 0
+    keeping: int = 0
+    """How many `Kept` records are on their way. They are not `unsettled`, since no agent waits for
+    one, and they may follow the session's end."""
     unclaimed_messages: int = 0
     posting: dict[str, int] = field(default_factory=dict)
     """The digests of the messages that are on the way to the ledger, by id."""

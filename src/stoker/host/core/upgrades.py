@@ -10,7 +10,16 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from stoker.host.storage.history import History
-from stoker.host.storage.records import ROOT, Rebound, Record, ResumeAsked, Row, Traced, Upgraded
+from stoker.host.storage.records import (
+    ROOT,
+    Kept,
+    Rebound,
+    Record,
+    ResumeAsked,
+    Row,
+    Traced,
+    Upgraded,
+)
 from stoker.protocol.outcomes import Saved
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.workflow.calls import KNOWN_LOOP_RULES, LOOP_RULES, Offer, RunStart, Trial
@@ -100,7 +109,7 @@ def needs_adoption(history: History) -> bool:
 def was_at_rest(row: Row | None, tail: list[Record]) -> bool:
     """Whether its row shows that its last owner had no call in flight. Before format 6 no `Rested`
     said so."""
-    is_current = all(type(record) in (Rebound, Saved, Traced, ResumeAsked) for record in tail)
+    is_current = all(type(record) in (Rebound, Saved, Traced, ResumeAsked, Kept) for record in tail)
     return row is not None and row.state == "waiting" and is_current
 
 

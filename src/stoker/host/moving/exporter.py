@@ -10,7 +10,7 @@ from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from weakref import WeakKeyDictionary
 
-from stoker.blobs.names import parse_name
+from stoker.blobs.sharing import distinct_bytes
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.core import unsaved
@@ -56,8 +56,9 @@ def _replay_bytes(shard: Shard) -> int:
 
 
 def _blob_bytes(shard: Shard) -> int:
-    rows = filter(None, map(shard.row_of, (*shard.rows, *shard.sessions)))
-    return sum(row.blob_bytes + sum(parse_name(it).size for it in row.files) for row in rows)
+    rows = [*filter(None, map(shard.row_of, (*shard.rows, *shard.sessions)))]
+    files = distinct_bytes(name for row in rows for name in row.files)
+    return files + sum(row.blob_bytes for row in rows)
 
 
 def _versions(shard: Shard) -> set[str]:

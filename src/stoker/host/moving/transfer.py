@@ -20,9 +20,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from stoker.blobs.calls import batches
 from stoker.blobs.interface import BlobMissing
 from stoker.blobs.names import parse_name
+from stoker.blobs.sharing import link_or_put
 from stoker.errors import Unavailable
 from stoker.host.shards.heads import decode_head, read_heads
 from stoker.host.storage.log import ROOM_BYTES
@@ -126,14 +126,23 @@ class ShardTransfer:
     async def _copy_blobs(self, items: Items, bytes_per_s: float) -> None:
         names = sorted(set(await blobs_needed(self._source, items)) - self._copied)
         self.unreadable.clear()
-        for batch in batches(names):
+        pause_s = 0.0
+
+        async def read(batch: list[str]) -> dict[str, bytes]:
+            nonlocal pause_s
+            await asyncio.sleep(pause_s)
             blobs = await self._get(batch)
-            await self._target.blobs.put(blobs)
-            self._copied.update(blobs)
-            for name in sorted({*batch} - blobs.keys()):
-                if (shard := parse_name(name).shard) not in self.unreadable:
-                    self.unreadable[shard] = _say_lost(name, items)
-            await asyncio.sleep(sum(map(len, blobs.values())) / bytes_per_s)
+            pause_s = sum(map(len, blobs.values())) / bytes_per_s
+            return blobs
+
+        await link_or_put(self._target.blobs, names, read, self._copied)
+        await asyncio.sleep(pause_s)
+        for name in names:
+            if (
+                name not in self._copied
+                and (shard := parse_name(name).shard) not in self.unreadable
+            ):
+                self.unreadable[shard] = _say_lost(name, items)
 
     async def _get(self, names: list[str]) -> dict[str, bytes]:
         """One that no member can read may have been freed, or may come back. Its shard waits,

@@ -99,7 +99,7 @@ class RequestRouter:
             )
         if isinstance(request, Poll):
             return await poll_one_session(self._route, request)
-        if isinstance(request, rq.Cancel | rq.Resume) and not request.request_id:
+        if isinstance(request, rq.Cancel | rq.Resume | rq.FilesChange) and not request.request_id:
             # This host may route it more than once.
             request = replace(request, request_id=self._rt.rng.randbytes(16).hex())
         if isinstance(request, Change) and not request.generation:

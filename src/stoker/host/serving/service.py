@@ -28,6 +28,7 @@ from stoker.host.core.backlog import POLL_WAITED_S, REQUEST_WAITED_S
 from stoker.host.core.state import SessionState
 from stoker.host.dry_replay import chats_of, replay_dry
 from stoker.host.execution.outline import Outline
+from stoker.host.files.service import FileService
 from stoker.host.runtime import Runtime
 from stoker.host.serving import groups, naming
 from stoker.host.serving.admission import AdmissionControl
@@ -99,7 +100,9 @@ class SessionService:
         peers: Peers,
         tenants: Tenants,
         live: LivePusher,
+        files: FileService,
     ) -> None:
+        self._files = files
         self._rt = runtime
         self._admission = admission
         self._peers = peers
@@ -130,6 +133,8 @@ class SessionService:
             return await self._describe(manager, request)
         if isinstance(request, rq.ReadGeneration):
             return await self._generation(manager, request)
+        if isinstance(request, rq.OfFiles):
+            return await self._files.serve(manager, request, self._look_up, self._barrier)
         if isinstance(request, rq.Close) and request.delete:
             return await self._close_and_delete(manager, request)
         shard, session = manager.shard, await self._session(manager, request)

@@ -25,7 +25,7 @@ from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import aside, chunks
 from stoker.host.storage.bills import bill_key
 from stoker.host.storage.blobs import ShardBlobs, size_of
-from stoker.host.storage.files import files_in, still_needed, warm_until
+from stoker.host.storage.files import files_in, names_for_row, still_needed, warm_until
 from stoker.host.storage.history import History, Seal, weight
 from stoker.host.storage.log import (
     BACKGROUND_WRITE_BYTES,
@@ -117,7 +117,7 @@ def _needed(records: list[Record], history: History) -> list[Record]:
         if type(r := outline(record)) is not Entry
         or r.agent in journals
         or r.timing is None
-        or (r.state_version and (r.lent or (r.holds and r.holds.checkpoint)))
+        or (r.state_version and (r.lent or (r.holds and r.holds.sets_a_name)))
     ]
 
 
@@ -395,6 +395,7 @@ class Compactor:
         )  # fmt: skip
         row.files, row.binding, row.warm_until = files, history.binding, warm_until(history)
         row.labels, row.keep = opened.labels or None, opened.keep
+        row.names = names_for_row(files, history)
         writes: list[Write] = []
         key = chunk_key(number, session.id, seq, 0)
         if old is not None and chunk.whole:

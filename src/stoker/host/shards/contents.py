@@ -8,7 +8,7 @@ from msgspec import Raw
 from stoker.host.storage import aside, chunks
 from stoker.host.storage.bills import UsageCounts
 from stoker.host.storage.blobs import size_of
-from stoker.host.storage.files import files_added, files_in
+from stoker.host.storage.files import files_added, files_in, own_bytes
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
     ENDINGS,
@@ -159,6 +159,6 @@ class Contents:
                 session.chunks = None
                 self.spilled_bytes[owner.tenant] += size_of(logged.blobs)
             if files_added(record):
-                self.spilled_bytes[owner.tenant] += size_of(files_in(0, [record]))
+                self.spilled_bytes[owner.tenant] += own_bytes(files_in(0, [record]))
             self.live -= type(record) is Finished and not (row and row.state in ENDINGS)
         return size

@@ -27,7 +27,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards import resting
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
-from stoker.host.shards.expiry import due_s, is_idle
+from stoker.host.shards.expiry import due_s, has_expired, is_idle
 from stoker.host.shards.frames import copies_as_keys
 from stoker.host.shards.maintenance import TICK_S, ShardMaintenance
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
@@ -215,6 +215,13 @@ class ShardManager:
 
     def is_deleting(self, id: str, uid: str) -> bool:
         return self._doomed.get(id) == uid
+
+    def may_be_deleting(self, session: SessionState) -> bool:
+        """If so, it must get no more records. A session that has expired may be loaded while its
+        deletion is on the way, but one that is in memory is never picked for that."""
+        row = None if session.uncompacted or session.keeping else session.row
+        expired = row is not None and has_expired(row, self._uptime_s(), self._rt.config)
+        return expired or session.id in self._doomed
 
     def _spill(self, spill: Spill) -> None:
         session, write = self.shard.sessions[spill.session], self._maintenance.spiller.write
@@ -423,7 +430,12 @@ class ShardManager:
     async def _evict(self) -> None:
         shard, now = self.shard, self._rt.now()
         for session in list(shard.sessions.values()):
-            if session.state == "working" or session.unsettled or session.tracing:
+            if (
+                session.state == "working"
+                or session.unsettled
+                or session.tracing
+                or session.keeping
+            ):
                 continue
             if session.keeps_time(self._rt.now(), self._rt.wall()):
                 continue
@@ -546,7 +558,7 @@ class ShardManager:
                 continue
             if (session := self.shard.sessions.get(id)) is None:
                 deletes.append((id, self.shard.rows[id]))
-            elif session.unbound:
+            elif session.unbound and not session.keeping:
                 deletes.append((id, session.row))
         if deletes:
             await self._delete(deletes, purge=True)

@@ -20,6 +20,8 @@ from stoker.host.storage.records import HOLDINGS, OLD_USAGES, Head
 from stoker.host.storage.usage import (
     NOTHING,
     BytesByTenant,
+    LinkedBodies,
+    Links,
     StorageChanges,
     StoredBytes,
     UsageMeter,
@@ -63,6 +65,9 @@ class Accounts:
         """Of the shards that this host owns and has read."""
         self._own = Space(), Space()
         self._changes = StorageChanges.none()
+        self._linked = LinkedBodies(self._changes.blobs)
+        self._kept_links: dict[int, Links] = {}
+        """Those of the shards that it had, which count until another host has reported them."""
         self._epochs: dict[int, int] = {}
         """Of those shards, and of the ones that it had and that no other host has reported yet."""
         self._sizes: dict[int, int] = {}
@@ -82,13 +87,14 @@ class Accounts:
         self._meters[log.shard], self._epochs[log.shard] = meter, log.head.epoch
         log.growth = self.growth
         self._keep(log.shard, NOTHING)
-        meter.report_to(self._changes)
+        meter.report_to(self._changes, self._linked)
 
     def forget(self, meter: UsageMeter) -> None:
         if self._meters.get(shard := meter.log.shard) is meter:
             del self._meters[shard]
             self._keep(shard, meter.read())
             meter.report_to(StorageChanges.none())
+            self._kept_links[shard] = meter.links.copy()
 
     def on_moved(self, heads: Mapping[int, Head]) -> None:
         """No host of this ledger will report a shard that has left for another cell."""
@@ -171,6 +177,7 @@ class Accounts:
     def _keep(self, shard: int, held: StoredBytes) -> None:
         """What a shard held as it left this host."""
         self._judge_by(shard, held)
+        self._linked.add(self._kept_links.pop(shard, Counter()), -1)
         for own, usage in zip(self._own, held, strict=True):
             own.update(shard, usage)
         if size := sum(sum(it.chunks.values()) + sum(it.log.values()) for it in held):

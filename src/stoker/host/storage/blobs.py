@@ -13,12 +13,20 @@ from collections.abc import Iterable, Mapping
 from itertools import count
 
 from stoker.blobs.interface import BlobsFull, BlobsUnavailable
-from stoker.blobs.names import LAYER_KIND, name_blob, parse_name, session_mark
+from stoker.blobs.names import (
+    LAYER_KIND,
+    LINK_KIND,
+    layer_prefix,
+    name_blob,
+    name_link,
+    parse_name,
+    session_mark,
+)
 from stoker.host.storage.batching import BatchedBlobs
 
 KIND = "h"
 """Begins the label of every blob of a session's history."""
-_EPOCH = re.compile(rf"\d+/[{KIND}{LAYER_KIND}]\w+\.(\d+)\.")
+_EPOCH = re.compile(rf"\d+/[{KIND}{LAYER_KIND}{LINK_KIND}]\w+\.(\d+)\.")
 
 
 def size_of(names: Iterable[str]) -> int:
@@ -41,6 +49,17 @@ class ShardBlobs:
 
     def name(self, uid: str, data: bytes) -> str:
         label = f"{KIND}{session_mark(uid)}.{self._epoch}.{next(self._serials):x}"
+        self._under_way.add(name := name_blob(self._shard, label, data))
+        return name
+
+    def name_link(self, uid: str, body: str) -> str:
+        name = name_link(self._shard, uid, self._epoch, next(self._serials), body)
+        self._under_way.add(name)
+        return name
+
+    def name_in_layer(self, uid: str, layer: int, data: bytes) -> str:
+        """For a layer that this host writes itself."""
+        label = f"{layer_prefix(uid, self._epoch, layer)}{next(self._serials):x}"
         self._under_way.add(name := name_blob(self._shard, label, data))
         return name
 

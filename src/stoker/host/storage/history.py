@@ -29,6 +29,7 @@ from stoker.host.storage.records import (
     Lent,
     LooseEnds,
     Opened,
+    Pinned,
     Posted,
     QuestionAnswered,
     Rebound,
@@ -46,7 +47,7 @@ from stoker.host.storage.records import (
     Upgraded,
 )
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus, Saved, manifest_in
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Holds, OutcomeStatus, Saved, manifest_in
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.calls import Call, RunStart
 from stoker.workflow.decisions import add_decision
@@ -56,7 +57,7 @@ RECORD_BYTES = 96
 MESSAGE_IDS_KEPT = 10_000
 """Dropping events forgets older ones, or they alone would fill a session in the end."""
 SEALED_RUN_BYTES = 256_000
-RESUMES_KEPT = 1000
+RESUMES_KEPT = FILE_REQUESTS_KEPT = 1000
 LONG_JOURNAL = 50_000
 """Emptying more entries would hold the event loop, so their memory waits for the next
 compaction."""
@@ -262,6 +263,10 @@ class History(Struct):
     run of them. They count in `size` until their whole run has been dropped."""
     sealed_ids: tuple[bytes, bytes] = (b"", b"")
     """Older `message_ids`, as `old_ids` packs them: those of messages, and those of answers."""
+    pins: dict[str, dict[int, Pinned]] = {}
+    """By agent and index, for the rewinds that have no outcome yet."""
+    file_requests: list[int] = []
+    """The `Kept.request` of each of clients' latest changes."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -460,6 +465,14 @@ class History(Struct):
                 self.halted_with = record.held
             case Kept():
                 self._keep(record)
+            case Pinned(agent, index, _, files):
+                self.pins.get(agent, {}).pop(index, None)
+                if (
+                    found := replace(files, added=())
+                    if files.manifest
+                    else self.kept.get(files.name)
+                ):
+                    self.pins.setdefault(agent, {})[index] = replace(record, files=found)
             case Rested():
                 self.at_rest = self.has_rested = True
             case Replayed(code, old_rested_at, is_accepted):
@@ -485,6 +498,9 @@ class History(Struct):
                 for entry in self.snapshots():
                     if entry.state_version in saved:
                         self.saved[entry.state_version] = saved[entry.state_version]
+                for kept in [each for each in self.kept.values() if each.version == base]:
+                    manifest, layers = manifest_in(record.state_version), record.holds.layers
+                    self._keep(replace(kept, manifest=manifest, layers=layers))
             case Suspected(agent, index):
                 self.suspects.setdefault(agent, {})[index] = record
             case Decided(agent, step, value):
@@ -515,7 +531,7 @@ class History(Struct):
         """Those of which it holds anything, some more than once."""
         asking = (each.agent for each in self.questions.values())
         held = self.journals, self.restarts, self.leaving, self.loans, self.decided, self.suspects
-        return [*chain(*held, self.resumed, asking)]
+        return [*chain(*held, self.resumed, self.pins, asking)]
 
     def _restart(self, record: Restarted) -> None:
         agent, carried, loans = record.agent, None, dict[int, Loan]()
@@ -565,15 +581,30 @@ class History(Struct):
         return self.loans.get(object[0], {}).get(object[1]) or Loan()
 
     def _keep(self, kept: Kept) -> None:
+        if kept.base and kept.base != self.kept.get(kept.name, Kept("")).manifest:
+            return
+        if kept.request:
+            if kept.request in self.file_requests:
+                return
+            self.file_requests.append(kept.request)
+            del self.file_requests[:-FILE_REQUESTS_KEPT]
         self.size -= RECORD_BYTES * (self.kept.pop(kept.name, None) is not None)
         if kept.manifest:
-            self.kept[kept.name] = kept
+            self.kept[kept.name] = replace(kept, added=(), base="", request=0)
             self.size += RECORD_BYTES
+
+    def _move_names(self, entry: Entry, holds: Holds) -> None:
+        files = Kept(holds.checkpoint, manifest_in(entry.state_version), holds.layers, at=entry.at)
+        if files.name:
+            self._keep(files)
+        name = holds.follower
+        if name and (name == files.name or self.kept.get(name, files).follows == holds.object):
+            self._keep(replace(files, name=name, follows=holds.object, version=entry.state_version))
 
     def _save(self, entry: Entry) -> Entry:
         """The entry has an object's new state."""
-        if (holds := entry.holds) and holds.checkpoint:
-            self._keep(Kept(holds.checkpoint, manifest_in(entry.state_version), holds.layers))
+        if (holds := entry.holds) and holds.sets_a_name:
+            self._move_names(entry, holds)
         if entry.lent is None:
             return self._journal(entry)
         old, (maker, number) = self.loan(entry.lent), entry.lent
@@ -657,6 +688,10 @@ class History(Struct):
         self.updated_at, self.at_rest, self.moved_at_rest = entry.at, False, False
         if self.suspects:
             self.suspects.get(entry.agent, {}).pop(entry.index, None)
+        if self.pins and (pins := self.pins.get(entry.agent)) is not None:
+            pins.pop(entry.index, None)
+            if not pins:
+                del self.pins[entry.agent]
         if self.questions:
             self._close_questions(entry.agent, entry.index)
         if entry.timing is None:
@@ -670,6 +705,8 @@ class History(Struct):
         journal = self.journals.pop(agent, [])
         if self.suspects:
             self.suspects.pop(agent, None)
+        if self.pins:
+            self.pins.pop(agent, None)
         if self.questions:
             self._close_questions(agent)
         if self.loans:

@@ -13,8 +13,7 @@ from msgspec.structs import replace
 from stoker.containment import InternalErrors
 from stoker.frames.codec import ShardPiece
 from stoker.host.storage import packing
-from stoker.host.storage.blobs import size_of
-from stoker.host.storage.files import files_added, files_in
+from stoker.host.storage.files import files_added, files_in, own_bytes
 from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
@@ -25,9 +24,11 @@ from stoker.host.storage.records import (
     Halted,
     Head,
     Item,
+    Kept,
     Left,
     Opened,
     Piece,
+    Pinned,
     Posted,
     Purged,
     QuestionAnswered,
@@ -146,7 +147,7 @@ def _stub_for(record: Record, size: int) -> Spilled:
             return Spilled(replace(record, value=b"", schema=b"", replaces=""), size)
         case Halted():
             return Spilled(replace(record, reason="", unrun={}), size)
-        case Saved():
+        case Saved() | Kept() | Pinned():
             return Spilled(record, size)
         case Left():
             return Spilled(replace(record, loose_ends=NO_LOOSE_ENDS), size)
@@ -287,7 +288,7 @@ class ShardLog:
         growth.bytes_left -= weight
         if files_added(record := item[1]):
             self._has_files = True
-            growth.bytes_left -= size_of(files_in(self.shard, [record]))
+            growth.bytes_left -= own_bytes(files_in(self.shard, [record]))
         if growth.bytes_left < 0:
             growth.on_spent()
 
@@ -356,7 +357,7 @@ class ShardLog:
                 written[items[number][0]] += size
             for session, record in items if self._has_files else ():
                 if files_added(record):
-                    self.spilled[session] += size_of(files_in(self.shard, [record]))
+                    self.spilled[session] += own_bytes(files_in(self.shard, [record]))
             if self._purges:
                 kept = [type(record) is not Purged for _, record in items]
                 self._purges -= kept.count(False)

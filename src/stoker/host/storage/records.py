@@ -289,7 +289,27 @@ class Kept(_Record, tag=26):
     name: str
     manifest: str = ""
     layers: tuple[int, ...] = ()
-    """As in `Holds`."""
+    added: tuple[str, ...] = ()
+    """Both as in `Holds`. The added blobs are an upload's, or links to another name's."""
+    at: float = 0.0
+    follows: str = ""
+    """The `Holds.object` whose saves move the name, if any."""
+    version: str = ""
+    """The `state_version` of that object's last call."""
+    base: str = ""
+    """Unless empty, the record does nothing if the name has another manifest than this."""
+    request: int = 0
+    """The `request_digest` of the client's request, so that a late copy of that does nothing."""
+
+
+class Pinned(_Record, tag=40):
+    """The session holds these files for a rewind, until that call has an entry or its agent ends.
+    If they have no manifest, they are those that the session now has under their name."""
+
+    agent: str
+    index: int
+    fingerprint: int
+    files: Kept
 
 
 class Spilled(_Record, tag=15):
@@ -297,7 +317,7 @@ class Spilled(_Record, tag=15):
 
     outline: (
         Entry | Opened | Posted | EventEmitted | Restarted | Finished | QuestionAnswered | Halted
-        | Left | Decided | Saved
+        | Left | Decided | Saved | Kept | Pinned
     )  # fmt: skip
     """The record without its values."""
     weight: int
@@ -330,7 +350,7 @@ Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
     | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked | Saved | Rested | Kept
-    | Upgraded
+    | Upgraded | Pinned
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
@@ -449,6 +469,9 @@ class Row(Struct, array_like=True, gc=False):
     """Both are oldest first, and hold what `base` lacks. `blob_bytes` counts them."""
     between_turns: bool = False
     """It has only waited since its restart, so it may take another version as it wakes."""
+    names: dict[str, tuple[int, float]] | None = None
+    """For each name that a client can read files under: the place of its manifest in `files`, and
+    when that was set. So a read needs no history."""
 
     def blob_names(self) -> list[str]:
         segments = self.segment_blobs() if self.old_events or self.old_traces else ()

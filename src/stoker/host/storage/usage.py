@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from stoker.host.storage.blobs import size_of
+from stoker.blobs.names import body_of, is_link, parse_name
+from stoker.host.storage.files import own_bytes
 from stoker.host.storage.log import KEY_BYTES, ShardLog
 from stoker.host.storage.records import Row
 
@@ -90,6 +91,27 @@ class StorageChanges(NamedTuple):
         return cls(Counter(), Counter(), Counter(), Counter())
 
 
+Links = Counter[tuple[str, str]]
+"""How many links each tenant has to each body."""
+
+
+class LinkedBodies:
+    """Charges a tenant once for each body that its sessions have links to, in all of a host's
+    shards. Hosts do not compare these, so each that has a link charges for the body."""
+
+    def __init__(self, charges: Counter[str]) -> None:
+        self._charges = charges
+        self._links: Links = Counter()
+
+    def add(self, links: Links, sign: int) -> None:
+        for (tenant, body), count in links.items():
+            before = self._links.pop((tenant, body), 0)
+            if after := before + sign * count:
+                self._links[tenant, body] = after
+            if bool(after) != bool(before):
+                self._charges[tenant] += sign * parse_name(f"0/{body}").size
+
+
 def packed_bytes(row: Row) -> int:
     """Format 1 did not record the size of a session's chunks, so there this is an upper bound."""
     if row.packed_bytes is not None:
@@ -104,9 +126,16 @@ class UsageMeter:
         self._parts = _ShardTotals(), _ShardTotals(), _ShardTotals(), _ShardTotals()
         self._rows, self._blobs, self._log, self._spilled = self._parts
         self._replaced: list[tuple[Row | None, Row]] = []
+        self.links: Links = Counter()
+        """Those of its rows. They are in none of its totals."""
+        self._linked: LinkedBodies | None = None
 
-    def report_to(self, changes: StorageChanges) -> None:
-        """All that it holds, which leaves those that it has reported to so far, and each change."""
+    def report_to(self, changes: StorageChanges, linked: LinkedBodies | None = None) -> None:
+        """All that it holds, which leaves those that it has reported to so far, and each change.
+        Its links stay with those, until the caller takes them away."""
+        if linked is not None:
+            linked.add(self.links, 1)
+        self._linked = linked
         for part, sizes in zip(self._parts, changes, strict=True):
             part.changes.subtract(part.by_tenant)
             part.changes = sizes
@@ -173,7 +202,13 @@ class UsageMeter:
             names = len(row.base) + len(row.tails) + len(row.spilled) + len(row.files)
             names += len(row.old_events) + len(row.old_traces)
             self._rows.add(row.tenant, sign * (ROW_BYTES + NAME_BYTES * names + packed_bytes(row)))
-            self._blobs.add(row.tenant, sign * (row.blob_bytes + size_of(row.files)))
+            self._blobs.add(row.tenant, sign * (row.blob_bytes + own_bytes(row.files)))
+            if links := Counter((row.tenant, body_of(it)) for it in row.files if is_link(it)):
+                for link, count in links.items():
+                    if left := self.links.pop(link, 0) + sign * count:
+                        self.links[link] = left
+                if self._linked is not None:
+                    self._linked.add(links, sign)
 
     def collect(self) -> None:
         """Take in what has committed."""

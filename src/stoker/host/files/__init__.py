@@ -1,0 +1,1 @@
+"""The files that sessions keep, as clients and other sessions reach them."""

@@ -1,0 +1,52 @@
+"""Storing an uploaded file as a directory that holds only that file, with a layer for each part."""
+
+import asyncio
+import stat
+from collections.abc import Callable, Sequence
+
+import zstandard
+
+from stoker.errors import BadRequest, Conflict
+from stoker.protocol import stored
+from stoker.workspace import layers
+from stoker.workspace.layers import TOP, Extent, Item, Layer, Manifest, compress, digest_of, find
+
+NAME_BYTES_MAX, PATH_BYTES_MAX = 255, 1024
+"""A sandbox must be able to make the file."""
+
+
+async def pack_part(
+    below: Sequence[Layer], path: bytes, offset: int, data: bytes, at: float,
+    name: Callable[[bytes], str],
+) -> dict[str, bytes]:  # fmt: skip
+    """Return the blobs of a layer that adds `data` to the file, with its manifest last.
+    `below` has the earlier parts, and `name` gives a blob its name."""
+    parts = path.split(b"/")
+    if path == TOP or len(path) > PATH_BYTES_MAX or max(map(len, parts)) > NAME_BYTES_MAX:
+        raise BadRequest(
+            f"a file's path has 1 to {PATH_BYTES_MAX} bytes, and {NAME_BYTES_MAX} between slashes"
+        )
+    so_far = find(below, path) or Item(0, 0)
+    if offset and not (stat.S_ISREG(so_far.mode) and so_far.size == offset):
+        raise Conflict(f"a part must begin where the file ends, which is not at {offset:,}")
+    manifest, mtime_ns, blobs = Manifest([it.name for it in below]), int(at * 1e9), {}
+    for depth in () if offset else range(1, len(parts)):
+        manifest.items[b"/".join(parts[:depth])] = Item(stat.S_IFDIR | 0o755, mtime_ns)
+    digests, packed = [so_far.content], []
+    is_inline = len(data) <= layers.INLINE_BYTES_MAX
+    packer = zstandard.ZstdCompressor(1).compressobj(len(data))
+    for start in range(0, len(data), layers.PIECE_BYTES):
+        digests.append(digest_of(piece := data[start : start + layers.PIECE_BYTES]))
+        manifest.pieces[digests[-1]] = Extent(0, start, len(piece))
+        packed.append(b"" if is_inline else packer.compress(piece))
+        await asyncio.sleep(0)
+    if is_inline:
+        manifest.data = data
+    else:
+        pack = b"".join([*packed, packer.flush()])
+        blobs[pack_name := name(pack)] = pack
+        manifest.packs = [pack_name.partition("/")[2]]
+    size = offset + len(data)
+    manifest.items[path] = Item(stat.S_IFREG | 0o644, mtime_ns, size, b"".join(digests))
+    blob = compress(stored.encode(manifest))
+    return blobs | {name(blob): blob}
