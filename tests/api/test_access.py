@@ -23,9 +23,14 @@ def bearer(name):
 
 def path_of(route):
     query = {"drop_events": "?through=0", "answer_question": "?at=0"}.get(
-        route.handler.__name__, ""
+        route.handler.__name__, "?path=a" * route.path.endswith("/content")
     )
     return route.path.format(id="s", message_id="m", seq=1, name="box-0") + query
+
+
+def body_of(route):
+    bodies = {"upload_file": {"data": b"a"}, "keep_files": {"json": {"name": "a"}}}
+    return bodies.get(route.handler.__name__, {"json": {}})
 
 
 @pytest.fixture
@@ -64,9 +69,9 @@ async def test_a_tenant_can_neither_see_nor_touch_anothers_session(url):
         session = await ann.open("echo", id="s")
         for route in ROUTES:
             if "{id}" in route.path and route.handler.__name__ != "open_session":
-                assert (await http.request(route.method, path_of(route), json={})).status == (
-                    403 if route.for_operators else 404
-                )
+                assert (
+                    await http.request(route.method, path_of(route), **body_of(route))
+                ).status == (403 if route.for_operators else 404)
         with pytest.raises(Forbidden):
             await bob.session("s", tenant="ann").status()
         with pytest.raises(Forbidden):
@@ -106,7 +111,8 @@ async def test_a_tenant_that_becomes_an_operator_never_takes_anothers_session_fo
     async with aiohttp.ClientSession(url, headers=bearer("bob")) as http:
         for route in ROUTES:
             if "{id}" in route.path and route.handler.__name__ != "open_session":
-                assert (await http.request(route.method, path_of(route), json={})).status == 409
+                response = await http.request(route.method, path_of(route), **body_of(route))
+                assert response.status == 409
         for name in "ann", "bob":
             status = await (await http.get("/v1/sessions/s", params={"tenant": name})).json()
             assert status["tenant"] == name

@@ -229,7 +229,9 @@ async def test_every_route_answers_as_the_openapi_document_says(rig, http):
         for method, operation in methods.items()
     ]
     assert {(m.upper(), path) for m, path, _ in operations} == {(r.method, r.path) for r in ROUTES}
-    operations.sort(key=lambda each: each[2]["operationId"] == "delete_session")
+    bodies["keep_files"] = {"name": "global-0"}
+    ranks = {"open_session": -2, "upload_file": -1, "drop_files": 1, "delete_session": 2}
+    operations.sort(key=lambda each: ranks.get(each[2]["operationId"], 0))
     for method, path, operation in operations:
         name = "new" if "servers" in path else "global-0"
         url = path.format(id="s", message_id="m", name=name, seq=1)
@@ -238,7 +240,11 @@ async def test_every_route_answers_as_the_openapi_document_says(rig, http):
             assert (await http.put(url, json=bodies["answer_question"])).status == 400
             page = await (await http.get("/v1/sessions/s/events?wait_s=30")).json()
             url += f"?at={page['events'][0]['at']}"
-        async with http.request(method, url, json=bodies.get(operation["operationId"])) as response:
+        url += "?path=a" * path.endswith("/content")
+        body = {"json": bodies.get(operation["operationId"])}
+        if operation["operationId"] == "upload_file":
+            body = {"data": b"a"}
+        async with http.request(method, url, **body) as response:
             assert response.status == 200, await response.text()
             content = operation["responses"]["200"]["content"][response.content_type]
             if response.content_type == "application/json":

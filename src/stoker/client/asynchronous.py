@@ -483,7 +483,7 @@ class AsyncSession:
     ) -> File:
         """Keep these bytes, or this local file, as the only file of a checkpoint. Returns once that
         is durable. By default `name` is a new one, and `path` is the local file's own name."""
-        return await files.upload(self, source, path, name, media_type)
+        return await files.upload(self, source, path, name, media_type, self._client._new_id())
 
     async def keep(self, name: str, source: Checkpoint) -> Checkpoint:
         """Keep the files of any checkpoint of its tenant under a name of its own."""

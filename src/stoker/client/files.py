@@ -9,8 +9,9 @@ import os
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, BinaryIO
+from typing import BinaryIO, Protocol, TypeVar
 
+from stoker.api.bodies import Body
 from stoker.errors import BadRequest, Conflict, StokerError, TooLarge
 from stoker.limits import UPLOAD_BYTES_MAX
 from stoker.protocol import requests
@@ -29,8 +30,7 @@ from stoker.system.durable import durable_file
 from stoker.workflow.checkpoints import Checkpoint
 from stoker.workflow.files import File
 
-if TYPE_CHECKING:
-    from stoker.client.asynchronous import AsyncSession
+B = TypeVar("B", bound=Body)
 
 READ_TRIES = 3
 """A file that a live workspace rewrites during a read is read again from its start."""
@@ -38,10 +38,24 @@ CLEAN_UP_S = 5.0
 """How long an upload that has failed tries to drop its parts."""
 
 
+class Handle(Protocol):
+    """What this module needs of an `AsyncSession`."""
+
+    id: str
+    tenant: str | None
+
+    @property
+    def _name(self) -> str: ...
+
+    async def _ask(self, request: requests.OfSession, kind: type[B]) -> B: ...
+
+    async def _change_files(self, request: requests.FilesChange) -> None: ...
+
+
 class AsyncFiles:
     """The files that a session keeps under one name."""
 
-    def __init__(self, session: AsyncSession, name: str) -> None:
+    def __init__(self, session: Handle, name: str) -> None:
         if not (isinstance(name, str) and name.strip(".")):
             raise BadRequest(f"{name!r} is not the name of a session's files")
         self._session, self.name = session, name
@@ -96,26 +110,26 @@ class AsyncFiles:
             yield part.data
 
 
-async def kept_names(session: AsyncSession) -> Sequence[KeptName]:
+async def kept_names(session: Handle) -> Sequence[KeptName]:
     return (await session._ask(requests.ListKept(session.id, session.tenant), KeptNames)).names
 
 
-async def keep(session: AsyncSession, name: str, source: Checkpoint) -> Checkpoint:
+async def keep(session: Handle, name: str, source: Checkpoint) -> Checkpoint:
     named = session.id, session.tenant, check_kept_name(name)
     await session._change_files(requests.KeepFiles(*named, source.session, source.name))
     return Checkpoint(session._name, name)
 
 
 async def upload(
-    session: AsyncSession,
+    session: Handle,
     source: bytes | str | os.PathLike[str],
     path: str,
     name: str | None,
     media_type: str,
+    draft: str,
 ) -> File:
-    """A file of several parts gets the caller's name only once it is whole."""
+    """A file of several parts has the new name `draft`, and gets the caller's only once whole."""
     path = path or ("file" if isinstance(source, bytes) else Path(source).name)
-    draft = session._client._new_id()
     name = draft if name is None else check_kept_name(name)
     with _opened(source) as file:
         if len(data := file.read(UPLOAD_PART_BYTES)) < UPLOAD_PART_BYTES:
@@ -141,9 +155,7 @@ def _opened(source: bytes | str | os.PathLike[str]) -> BinaryIO:
     return io.BytesIO(source) if isinstance(source, bytes) else open(source, "rb")
 
 
-async def _write_parts(
-    session: AsyncSession, name: str, path: str, data: bytes, rest: BinaryIO
-) -> int:
+async def _write_parts(session: Handle, name: str, path: str, data: bytes, rest: BinaryIO) -> int:
     offset = 0
     while data or not offset:
         await session._change_files(
