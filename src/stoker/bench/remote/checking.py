@@ -6,6 +6,7 @@ its own part of the sessions, and only its findings go to the driver.
 
 import asyncio
 import io
+import os
 import time
 from operator import attrgetter
 from pathlib import Path
@@ -24,7 +25,8 @@ from stoker.net.tls import client_context
 
 PULL_S = 0.5
 _CLOCK_PERIOD_S = 10.0
-_READ_ROWS = 2048
+_FIRST_READ_ROWS = 16
+_ROWS = {layout.suffix: row_type(layout) for layout in LAYOUTS}
 
 
 class Wanted(Struct):
@@ -46,28 +48,33 @@ class MachineRecords(Struct):
 
 
 def new_rows(records: Path, wanted: Wanted) -> dict[str, tuple[int, bytes]]:
+    """Each agent worker has its own files, so there are thousands, and most have nothing new."""
     found = {}
-    for layout in LAYOUTS:
-        for path in records.glob(f"*{layout.suffix}"):
-            offset = wanted.offsets.get(path.name, 0)
-            data = _whole_rows(path, offset, layout.row.size) if wanted.parts else b""
-            rows = np.frombuffer(data, row_type(layout))
+    for name in os.listdir(records):
+        if (row := _ROWS.get(name[name.rfind(".") :])) is None:
+            continue
+        offset, data = wanted.offsets.get(name, 0), b""
+        if wanted.parts and (data := _whole_rows(f"{records}/{name}", offset, row.itemsize)):
+            offset, rows = offset + len(data), np.frombuffer(data, row)
             # Mixed, since a checker divides its sessions again by their remainders.
             mixed = (rows["step"] >> SESSION_SHIFT) * 2654435761 >> 16
-            rows = rows[mixed % (wanted.parts or 1) == wanted.part]
-            found[path.name] = offset + len(data), rows.tobytes()
+            data = rows[mixed % wanted.parts == wanted.part].tobytes()
+        found[name] = offset, data
     return found
 
 
-def _whole_rows(path: Path, offset: int, row_bytes: int) -> bytes:
+def _whole_rows(path: str, offset: int, row_bytes: int) -> bytes:
     """A written row never ends in a zero byte."""
-    with path.open("rb", buffering=0) as file:
-        file.seek(offset)
-        size, block_bytes = 0, _READ_ROWS * row_bytes
-        while (written := len(file.read(block_bytes).rstrip(b"\0"))) == block_bytes:
-            size += written
-        file.seek(offset)  # The first read may have passed a row just before it was written.
-        return file.read(size + written - written % row_bytes)
+    file = os.open(path, os.O_RDONLY)
+    try:
+        size, block = 0, _FIRST_READ_ROWS * row_bytes
+        while (written := len(os.pread(file, block, offset + size).rstrip(b"\0"))) == block:
+            size, block = size + written, 2 * block
+        size += written - written % row_bytes
+        # The first read may have passed a row just before it was written.
+        return os.pread(file, size, offset) if size else b""
+    finally:
+        os.close(file)
 
 
 def connect(run_spec: RunSpec) -> aiohttp.ClientSession:
