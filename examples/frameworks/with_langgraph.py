@@ -4,12 +4,11 @@ stoker dev examples/frameworks/with_langgraph.py
 stoker start answer question="Where is order A1?" --follow --tokens
 """
 
-from langchain_core.messages import convert_to_openai_messages
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, tools_condition
 
 import stoker
-from stoker.integrations.langgraph import durable, model, tool
+from stoker.integrations.langgraph import dump_messages, durable, model, tool
 
 app = stoker.App("help-desk")
 
@@ -45,4 +44,4 @@ async def talk(history: list[dict] | None = None) -> None:
     """A conversation restarts after each turn, so that no replay runs an earlier one."""
     state = await desk.ainvoke({"messages": [*(history or ()), await stoker.receive(str)]})
     stoker.emit(state["messages"][-1].content)
-    stoker.restart(convert_to_openai_messages(state["messages"]))
+    stoker.restart(dump_messages(state["messages"]))

@@ -10,7 +10,6 @@ import mcp
 import pydantic
 import pydantic_ai
 from langchain.agents import create_agent
-from langchain_core.messages import convert_to_openai_messages
 
 import stoker
 from stoker.integrations import langgraph, openai_agents
@@ -67,7 +66,7 @@ class Pydantic:
 class Graph:
     integration = langgraph
     own_tool = staticmethod(lambda function: function)
-    dump, load = convert_to_openai_messages, list
+    dump, load = langgraph.dump_messages, list
 
     def __init__(self, model, tools=(), output=None, instructions="Help."):
         self.history = []

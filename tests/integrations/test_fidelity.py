@@ -28,6 +28,7 @@ from stoker.workflow.failures import also_original, call_failed, describe
 from stoker.workflow.rules import following
 from tests.integrations.app import FRAMEWORKS, Graph, Page, Pydantic, Sdk, Verdict, app, look_up
 from tests.integrations.test_features import State
+from tests.integrations.test_frameworks import calls, restarting
 
 THREAD = {"configurable": {"thread_id": "1"}}
 
@@ -398,3 +399,15 @@ def test_the_model_is_told_of_defaults_and_descriptions():
     told = Sdk.integration.tool(refund).params_json_schema["properties"]["why"]
     assert told == {"type": "string", "description": "The reason", "default": "none"}
     assert refund.schema() == before
+
+
+@pytest.mark.parametrize("topics", ["", "a", "ab"])
+def test_a_graph_keeps_a_malformed_or_empty_reply_through_a_restart(play, topics):
+    reply = (calls(*topics) if topics else {"role": "assistant"}) | {"content": ""}
+    reply["reasoning_content"] = "hm"
+    for call in reply.get("tool_calls", [])[:1]:
+        call["function"]["arguments"] = '{"topic":'
+    session = play(Graph, restarting(Graph), [reply, "second", "third", "fourth"])
+    session.send("one")
+    session.send("two")
+    assert session.requests[-1].messages[2] == reply

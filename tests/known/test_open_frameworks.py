@@ -55,16 +55,3 @@ def test_a_hook_can_change_a_field_of_a_value_that_has_a_private_lock(rehearse):
 
     session = hooked(rehearse, start, {"job": {"steps": [1]}}, setting("job", steps=[2]))
     assert "start" in session.calls
-
-
-@known("LangChain's `convert_to_openai_messages` leaves out a malformed tool call")
-def test_a_graph_sends_no_empty_reply_after_a_restart(play):  # noqa: F811
-    from tests.integrations.app import Graph
-    from tests.integrations.test_frameworks import calls, restarting
-
-    malformed = calls("a")
-    malformed["tool_calls"][0]["function"]["arguments"] = '{"topic":'
-    session = play(Graph, restarting(Graph), [malformed, "second", "third"])
-    session.send("one")
-    session.send("two")
-    assert all(each["content"] or each.get("tool_calls") for each in session.requests[-1].messages)

@@ -23,7 +23,8 @@ def sample_of(reply: Fields) -> str:
     """A part of it that every framework keeps as it is. Empty if it has none."""
     if calls := reply.get("tool_calls"):
         return str(calls[-1]["id"])
-    return text_of(reply.get("content")).strip()[-_SAMPLE_CHARS:]
+    text = text_of(reply.get("content")).strip() or str(reply.get("reasoning_content") or "")
+    return text[-_SAMPLE_CHARS:]
 
 
 def replies_in(messages: Sequence[Fields]) -> list[Fields]:

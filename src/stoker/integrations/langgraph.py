@@ -52,14 +52,17 @@ from stoker.integrations.tools import Offerable, describe, names_class, stop_if_
 from stoker.protocol.deltas import reasoning_of
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
-from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
+from stoker.workflow.rules import CARRYING_RULES, EXACT_RULES, current_rules, is_upgraded
 from stoker.workflow.verbs import uuid
 
-__all__ = ["durable", "model", "tool"]
+__all__ = ["dump_messages", "durable", "model", "tool"]
 
 _CHOICES = {True: "required", "any": "required"} | {n: n for n in ("auto", "none", "required")}
 _METHODS = "function_calling", "json_mode", "json_schema"
 _NOT_FIELDS = "extra_headers", "extra_query"
+_ORDER = "stoker_call_order"
+"""The ids of a reply's calls, if only some are malformed. LangChain keeps those apart."""
+_KEPT = "reasoning_content", _ORDER
 _FENCED = re.compile(r'[^`"{\[]*```(?:json)?(.*)```[^`]*', re.DOTALL)
 """JSON in a block of Markdown, with any words around it."""
 
@@ -282,6 +285,21 @@ def _response_format(schema: Any, strict: bool | None) -> Fields:
     return {"type": "json_schema", "json_schema": shape}
 
 
+def dump_messages(messages: Sequence[BaseMessage]) -> list[Fields]:
+    """A history as plain data, without the random ids that would differ on a replay. A graph takes
+    it as its messages. Unlike `convert_to_openai_messages`, it keeps all of a model's reply."""
+    return [convert_to_openai_messages(each) | _left_out_of(each) for each in messages]
+
+
+def _left_out_of(message: BaseMessage) -> Fields:
+    """LangChain reads these back, as a field of the message or among its `additional_kwargs`."""
+    if not isinstance(message, AIMessage):
+        return {}
+    parts = {name: message.additional_kwargs.get(name) for name in _KEPT}
+    parts["invalid_tool_calls"] = [*map(dict, message.invalid_tool_calls)]
+    return {name: part for name, part in parts.items() if part}
+
+
 def _to_openai(message: BaseMessage) -> Fields:
     """LangChain leaves out malformed tool calls, though a later message may answer one."""
     fields: Fields = convert_to_openai_messages(message)
@@ -291,6 +309,9 @@ def _to_openai(message: BaseMessage) -> Fields:
         function = {"name": call["name"], "arguments": call["args"]}
         malformed = {"type": "function", "id": call["id"], "function": function}
         fields.setdefault("tool_calls", []).append(malformed)
+    if order := message.additional_kwargs.get(_ORDER):  # Or the reply would count as edited.
+        places = {id: place for place, id in enumerate(order)}
+        fields.get("tool_calls", []).sort(key=lambda call: places.get(call["id"], len(places)))
     return fields
 
 
@@ -308,6 +329,8 @@ def _from_answer(answer: ChatAnswer) -> AIMessage:
         "reasoning_content": reasoning and reasoning.text,
         "refusal": reply.message.get("refusal"),
     }
+    if calls and malformed and current_rules() >= CARRYING_RULES:
+        extras[_ORDER] = [call.id for call in reply.tool_calls]
     return AIMessage(
         reply.content,
         id=str(uuid()),
