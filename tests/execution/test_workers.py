@@ -128,6 +128,12 @@ async def test_a_table_that_is_filled_on_first_use_is_not_left_half_full(core):
     assert [await result_of(core, "filler") for _ in range(3)] == [100] * 3
 
 
+async def test_a_fan_out_of_heavy_runs_starts_a_worker_only_for_a_crowd(core, all_heavy):
+    tasks = [core.start("gated") for _ in range(crew.RUNS_A_HEAVY_WORKER + 1)]
+    *first, last = (worker_of(core, task) for task in tasks)
+    assert len({*first}) == 1 and last not in first
+
+
 async def test_a_run_known_to_be_heavy_goes_straight_to_a_heavy_worker(core):
     await core.play(first := core.start("thinker", uid="u", step_s=0.008, steps=30))
     core.stop(first)

@@ -21,6 +21,9 @@ WORKERS_A_TENANT = {
     WorkerKind.HEAVY: min(max(_CORES // 2, 2), 4),
 }
 """A tenant gets a further ordinary worker while those are stalled, and others while busy."""
+RUNS_A_HEAVY_WORKER = 16
+"""A framework's new runs wait their turn in a worker that has fewer. Each further worker takes
+25 MB, and every fan-out would otherwise start all that its tenant may have."""
 WORKERS_MAX = 32
 """Besides one for each crew. Beyond this a crew makes do with one worker of each kind."""
 RESCUE_WORKERS = min(max(_CORES - 1, 1), 8)
@@ -77,8 +80,11 @@ class Crew:
             if (has_room or not free) and all(worker.busy for worker in free):
                 return self.add(owner, place)
             return min(free, key=lambda worker: (worker.busy, len(worker.jobs)))
+        is_calm = not (replay or self._incidents.is_suspect(tenant, agent))
+        room = RUNS_A_HEAVY_WORKER if place is WorkerKind.HEAVY and is_calm else 0
         for worker in reversed(own):  # The older ones empty, and end.
-            if not (worker.stalled if place is WorkerKind.ORDINARY else worker.busy):
+            may_queue = place is WorkerKind.ORDINARY or len(worker.jobs) < room
+            if not (worker.stalled if may_queue else worker.busy):
                 crowded = replay and owner is None and worker.replay_entries >= REPLAY_ENTRIES
                 return self._choose_for_replay(own) if crowded else worker
         if owner is None:
