@@ -60,6 +60,8 @@ from stoker.net.commit_tick import CommitTick
 
 HOSTS, SHARDS_A_HOST, RECORDS_A_HOST, BINDINGS_A_HOST = 24, 170, 7000 / 24, 40 / 24
 RECORD_BYTES, ROW_BYTES, ROWS_A_SHARD, ROWS_A_PASS = 3200, 1500, 10, 1.65
+LEAD_S = 0.003
+"""Records come this long before their tick, as a sandbox's do."""
 TEXT = os.urandom(SPILL_BYTES)
 COMPACTING_MS = "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_sum"
 PROCESS_MADVISE, MADV_PAGEOUT, PAGED_BYTES = 440, 21, 16 << 20
@@ -75,8 +77,9 @@ class Host:
         self._number, self._args, self._rng = number, args, Random(number)
         self._ledger = ledger = EtcdLedger(config)
         writer = FrameWriter(ledger, self._name, self.errors.counters, {})
+        tick = CommitTick(args.tick)
         self._committer = Committer(
-            ledger, self.errors, CommitTick(args.tick), lambda: 0.0, lambda: None,
+            ledger, self.errors, tick, lambda: tick.left_s(time.time()), lambda: None,
             writer if args.log == "frames" else None,
         )  # fmt: skip
         self._logs: list[ShardLog] = []
@@ -117,7 +120,7 @@ class Host:
         heapify(passes)
         while True:
             due += tick_s
-            await asyncio.sleep(due - time.time())
+            await asyncio.sleep(due - LEAD_S - time.time())
             while arrival < due:
                 arrival += rng.expovariate(RECORDS_A_HOST)
                 size = min(SPILL_BYTES, int(rng.expovariate(1 / RECORD_BYTES)))

@@ -50,12 +50,13 @@ async def test_a_damaged_frame_or_a_torn_tail_costs_only_itself(tmp_path):
     DiskSegments(tmp_path).append(1, b"".join(data)[:-3])
     journal = Journal(DiskSegments(tmp_path), on_the_loop, on_the_loop)
     await journal.load()
-    assert journal.runs_of(LOG) == [(1, 1), (3, 4)]
+    assert journal.index.runs_of(LOG) == [(1, 1), (3, 4)]
 
     (path,) = tmp_path.iterdir()
     path.write_bytes(b"\1" * 20 + path.read_bytes()[20:])
-    assert list(await journal.read(LOG, dict(journal.places(LOG, [(1, 5)])))) == [4, 3]
-    assert journal.runs_of(LOG) == [(3, 4)]
+    found = await journal.read_frames(LOG, [*journal.index.frames(LOG, [(1, 5)])])
+    assert [place.number for place in found] == [4, 3]
+    assert journal.index.runs_of(LOG) == [(3, 4)]
 
 
 def test_a_log_with_no_tip_is_kept_only_while_it_may_yet_get_one():
@@ -85,7 +86,9 @@ class Cell:
         self.ledger.store.apply([], [ShardSources(spans).write(0)])
 
     def held(self):
-        return [self.ledger.frames.servers[each].journal.runs_of(LOG) for each in self.members]
+        return [
+            self.ledger.frames.servers[each].journal.index.runs_of(LOG) for each in self.members
+        ]
 
 
 def simulated(test):
@@ -102,10 +105,13 @@ async def test_a_read_joins_what_the_members_have_and_says_what_none_gave(cell):
     with cell.members[0].stopped():
         await cell.write(3, 4)
         with cell.members[1].stopped(), cell.members[2].stopped():
-            assert await cell.frames.read(LOG, [(1, 4)], [0]) == ([], [(1, 4)])
+            assert await cell.frames.read(LOG, [(1, 4)], {0: 1}) == ([], [(1, 4)])
     with cell.members[1].stopped(), cell.members[2].stopped():
         await asyncio.sleep(1)
-        assert await cell.frames.read(LOG, [(1, 4)], [0]) == ([(2, frame(2).pieces[0])], [(3, 4)])
+        assert await cell.frames.read(LOG, [(1, 4)], {0: 1}) == (
+            [(2, frame(2).pieces[0])],
+            [(3, 4)],
+        )
     await asyncio.sleep(1)
     assert cell.held() == [[(1, 4)]] * 3
 
@@ -138,7 +144,11 @@ async def test_a_frame_of_another_history_is_not_confirmed(cell):
 @simulated
 async def test_a_host_that_was_paused_counts_no_old_confirmation(cell):
     await cell.write(1, 1)
-    append = running_loop().create_task(cell.frames.append(frame(2)), context=cell.process.context)
+
+    async def host():
+        await cell.frames.append(frame(2))
+
+    append = running_loop().create_task(host(), context=cell.process.context)
     await asyncio.sleep(0)
     running_loop().pause(cell.process)
     await asyncio.sleep(CONFIRM_S + 0.1)

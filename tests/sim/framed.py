@@ -29,7 +29,7 @@ KNOBS = {
     "stoker.frames.journal.SEGMENT_S": 0.5,
     "stoker.frames.server.LOOK_EVERY_S": 0.5,
     "stoker.frames.server.IDLE_LOG_S": 2.0,
-    "stoker.frames.server._ANSWER_FRAMES": 3,
+    "stoker.frames.server._ANSWER_PLACES": 3,
     "stoker.host.storage.frame_writer.REST_S": 0.3,
     "stoker.host.shards.compaction.TRIM_KEYS": 3,
     "stoker.host.shards.manager.FRAMED_S_MAX": 0.0,
@@ -50,7 +50,7 @@ class FrameChecker:
         """The shard, frame and value of each piece that a new owner would need, by its key."""
         self._ledger, self._items, self._apply = ledger, ledger.store.items, ledger.store.apply
         self._custody, self._storm, self._expect = custody, disk_storm, expect
-        self._made_good, self._frozen = 0, {}
+        self._made_good, self._frozen, self._tips = 0, {}, {}
         ledger.store.apply = self._applying
 
     def on_append(self, frame):
@@ -87,7 +87,11 @@ class FrameChecker:
             elif write.key in self.live:
                 self._expect("wrong_copy", write.key, write.value, self.live.pop(write.key)[2])
             elif write.key.startswith(_TIP) and (number := stored.decode(write.value, int)):
-                self._on_tip(write.key[len(_TIP) :].decode(), number)
+                log = write.key[len(_TIP) :].decode()
+                for each in range(self._tips.get(log, 0) + 1, number + 1):
+                    self._on_tip(log, each)
+                self._expect("tip_went_back", log, number > self._tips.get(log, 0), True)
+                self._tips[log] = number
         self._check_named()
         return outcome
 

@@ -111,7 +111,9 @@ def use_a_frames_number_twice(patch):
 
     async def stubborn(self, *args):
         log = self.log
-        landed, self.log = await commit(self, *args), log
+        if not (landed := await commit(self, *args)):
+            self.log, log.last = log, log.tip
+            log.rounds.clear()
         return landed
 
     patch.setattr(FrameWriter, "commit", stubborn)

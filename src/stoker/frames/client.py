@@ -5,7 +5,7 @@ from any one member, since a frame's name has only ever had one content.
 """
 
 import asyncio
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from contextlib import suppress
 from math import inf
 from typing import NamedTuple
@@ -33,6 +33,7 @@ CONFIRM_S = 2.0
 """Later confirmations do not count, even if this process was the slow one. By then a member that
 confirmed at once may have lost its disk, and have copied from the others too early to get it."""
 _READ_S = 5.0
+_GAP_LASTS_S = 5.0
 _HEDGE_S = 0.1
 """A read asks the next member too, if it has had no answer for this long."""
 
@@ -44,13 +45,19 @@ class PiecesRead(NamedTuple):
     """The frames that no member has given. They may hold pieces of any of the shards."""
 
 
+def _sent(member: FrameServerLink, request: FrameRequest) -> asyncio.Future[FrameAnswer]:
+    answer: asyncio.Future[FrameAnswer] = asyncio.get_running_loop().create_future()
+    member.send(request, answer.set_result)
+    return answer
+
+
 async def ask(
     member: FrameServerLink, request: FrameRequest, timeout_s: float = _READ_S
 ) -> FrameAnswer:
     """Raises `FramesUnavailable`."""
     try:
         async with member_timeout(timeout_s):
-            answer = await asyncio.shield(member.send(request))
+            answer = await asyncio.shield(_sent(member, request))
     except TimeoutError:
         raise FramesUnavailable(f"{member.name} did not answer in time") from None
     if answer.error:
@@ -64,10 +71,16 @@ class Frames:
     def __init__(self, members: Sequence[FrameServerLink] = ()) -> None:
         self._members = list(members)
         self._majority = len(members) // 2 + 1
+        self._gap_s = self._gap_until_s = 0.0
 
-    async def append(self, frame: Frame) -> None:
-        """Return once a majority has synced it, or raise `FramesUnavailable`."""
-        await self._from_majority(AppendFrame(codec.encode(frame)), CONFIRM_S)
+    def gap_s(self, now_s: float) -> float:
+        """How long a member that lags has asked this host to leave between two tips."""
+        return self._gap_s if now_s < self._gap_until_s else 0.0
+
+    def append(self, frame: Frame) -> Awaitable[None]:
+        """Send it at once. The wait ends once a majority has synced it, or raises
+        `FramesUnavailable`."""
+        return self._from_majority(AppendFrame(codec.encode(frame)), CONFIRM_S)
 
     async def pin(self) -> None:
         """Keep the frames that are needed now for `PIN_S`. A backup repeats this while it reads."""
@@ -89,15 +102,16 @@ class Frames:
     def _member(self, name: str) -> FrameServerLink:
         return next(each for each in self._members if each.name == name)
 
-    async def _from_majority(self, request: FrameRequest, within_s: float = inf) -> None:
+    def _from_majority(self, request: FrameRequest, within_s: float = inf) -> Awaitable[None]:
         """The other members' answers are not waited for. They fill their own gaps."""
         loop = asyncio.get_running_loop()
         decided: asyncio.Future[None] = loop.create_future()
         errors, confirmed, deadline = list[str](), 0, loop.time() + within_s
 
-        def on_answer(sent: asyncio.Future[FrameAnswer]) -> None:
+        def on_answer(answer: FrameAnswer) -> None:
             nonlocal confirmed
-            answer = FrameAnswer("it was cancelled") if sent.cancelled() else sent.result()
+            if answer.gap_s:
+                self._gap_s, self._gap_until_s = answer.gap_s, loop.time() + _GAP_LASTS_S
             if answer.error or (answer.state and not answer.state.has_room):
                 errors.append(answer.error or "it has no room")
             elif loop.time() > deadline:
@@ -108,20 +122,23 @@ class Frames:
             if (confirmed >= self._majority or is_hopeless) and not decided.done():
                 decided.set_result(None)
 
-        for member in self._members:
-            member.send(request).add_done_callback(on_answer)
-        if self._members:
-            with suppress(TimeoutError):
-                async with member_timeout(APPEND_S):
-                    await decided
-        if confirmed < self._majority:
-            cause = "; ".join(errors) or "too few answered in time"
-            raise FramesUnavailable(f"no majority of the frame servers confirmed: {cause}")
+        async def outcome() -> None:
+            if self._members:
+                with suppress(TimeoutError):
+                    async with member_timeout(APPEND_S):
+                        await decided
+            if confirmed < self._majority:
+                cause = "; ".join(errors) or "too few answered in time"
+                raise FramesUnavailable(f"no majority of the frame servers confirmed: {cause}")
 
-    async def read(self, log: str, wanted: Runs, shards: Collection[int]) -> PiecesRead:
-        """These shards' pieces in these frames of a log."""
+        for member in self._members:
+            member.send(request, on_answer)
+        return outcome()
+
+    async def read(self, log: str, wanted: Runs, firsts: Mapping[int, int]) -> PiecesRead:
+        """The pieces in these frames of a log, of each shard in `firsts` from that frame on."""
         pieces: list[tuple[int, ShardPiece]] = []
-        while wanted and (answer := await self._read_some(ReadPieces(log, wanted, [*shards]))):
+        while wanted and (answer := await self._read_some(ReadPieces(log, wanted, {**firsts}))):
             pieces += answer.pieces
             wanted = runs.without(wanted, answer.runs)
         return PiecesRead(pieces, wanted)
@@ -133,7 +150,7 @@ class Frames:
         while unasked or asked:
             if unasked:
                 member = unasked.pop()
-                asked[member.send(request)] = member
+                asked[_sent(member, request)] = member
             with suppress(TimeoutError):
                 async with member_timeout(_HEDGE_S if unasked else _READ_S):
                     await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)

@@ -1,6 +1,8 @@
 """A frame's bytes, which are the same on the network and on every member's disk.
 
-They are a length, a checksum, and that much of a stored value.
+They are a head, a label and the pieces. The head has the frame's size and the label's size and
+checksum. The label names the frame, and gives each piece's shard and size. Each piece has a
+checksum of its own, so that an heir's pieces are read and checked without the rest.
 """
 
 import struct
@@ -12,7 +14,10 @@ from xxhash import xxh3_64_intdigest
 
 from stoker.protocol import stored
 
-_HEAD = struct.Struct("!IQ")
+_HEAD = struct.Struct("!IIQ")
+_CHECKSUM = struct.Struct("!Q")
+_PIECE_HEAD = struct.Struct("!IQ")
+"""Its shard and sequence number."""
 
 
 class Birth(Struct, array_like=True, frozen=True):
@@ -31,32 +36,77 @@ class ShardPiece(Struct, array_like=True, gc=False):
     value: bytes
 
 
-class Frame(Struct, array_like=True, gc=False):
-    stored_format: ClassVar[int] = 6
+class Frame(Struct, gc=False):
     log: str
     birth: Birth
     number: int
     pieces: list[ShardPiece]
 
 
+class Label(Struct, array_like=True, gc=False):
+    """All that a member needs to know of a frame. The pieces end where the frame does."""
+
+    stored_format: ClassVar[int] = 6
+    log: str
+    birth: Birth
+    number: int
+    shards: list[int]
+    sizes: list[int]
+
+
+def _seed(log: str, number: int) -> int:
+    """It ties a piece to its frame, so that bytes from another place on a disk do not pass."""
+    return xxh3_64_intdigest(log.encode(), number)
+
+
 def encode(frame: Frame) -> bytes:
-    body = stored.encode(frame)
-    return _HEAD.pack(len(body), xxh3_64_intdigest(body)) + body
+    seed, parts, sizes = _seed(frame.log, frame.number), list[bytes](), list[int]()
+    for piece in frame.pieces:
+        body = _PIECE_HEAD.pack(piece.shard, piece.seq) + piece.value
+        parts += _CHECKSUM.pack(xxh3_64_intdigest(body, seed)), body
+        sizes.append(_CHECKSUM.size + len(body))
+    shards = [piece.shard for piece in frame.pieces]
+    label = stored.encode(Label(frame.log, frame.birth, frame.number, shards, sizes))
+    head = _HEAD.pack(_HEAD.size + len(label) + sum(sizes), len(label), xxh3_64_intdigest(label))
+    return b"".join([head, label, *parts])
 
 
-def decode(data: bytes) -> Frame | None:
-    """None if it is torn or damaged."""
-    body = data[_HEAD.size :]
-    if not body or _HEAD.unpack_from(data) != (len(body), xxh3_64_intdigest(body)):
+def label_of(data: bytes | memoryview) -> Label | None:
+    """None if any part of the frame is torn or damaged."""
+    if len(data) < _HEAD.size:
         return None
-    return stored.decode(body, Frame)
+    view, (size, label_size, checksum) = memoryview(data), _HEAD.unpack_from(data)
+    at = _HEAD.size + label_size
+    if size != len(data) or not label_size or xxh3_64_intdigest(view[_HEAD.size : at]) != checksum:
+        return None
+    label = stored.decode(bytes(view[_HEAD.size : at]), Label)
+    if at + sum(label.sizes) != size or len(label.sizes) != len(label.shards):
+        return None
+    seed = _seed(label.log, label.number)
+    for piece_size in label.sizes:
+        if not _is_whole(view[at : (at := at + piece_size)], seed):
+            return None
+    return label
 
 
-def frames_in(segment: bytes) -> Iterator[tuple[int, int, Frame]]:
+def _is_whole(piece: memoryview, seed: int) -> bool:
+    if len(piece) < _CHECKSUM.size + _PIECE_HEAD.size:
+        return False
+    return _CHECKSUM.unpack_from(piece) == (xxh3_64_intdigest(piece[_CHECKSUM.size :], seed),)
+
+
+def decode_piece(data: bytes, log: str, number: int) -> ShardPiece | None:
+    """None unless it is a whole piece of that frame."""
+    if not _is_whole(memoryview(data), _seed(log, number)):
+        return None
+    shard, seq = _PIECE_HEAD.unpack_from(data, _CHECKSUM.size)
+    return ShardPiece(shard, seq, data[_CHECKSUM.size + _PIECE_HEAD.size :])
+
+
+def frames_in(segment: bytes) -> Iterator[tuple[int, int, Label]]:
     """Each whole frame of a file, with its offset and size."""
-    offset = 0
-    while offset + _HEAD.size < len(segment) and (length := _HEAD.unpack_from(segment, offset)[0]):
-        size = _HEAD.size + length
-        if frame := decode(segment[offset : offset + size]):
-            yield offset, size, frame
+    offset, view = 0, memoryview(segment)
+    while offset + _HEAD.size < len(segment) and (size := _HEAD.unpack_from(segment, offset)[0]):
+        if label := label_of(view[offset : offset + size]):
+            yield offset, size, label
         offset += size

@@ -3,7 +3,7 @@
 No answer says that a frame is absent. It only says which frames the member has.
 """
 
-import asyncio
+from collections.abc import Callable
 from typing import Protocol
 
 from msgspec import Struct
@@ -31,7 +31,8 @@ class ReadPieces(_Request):
 
     log: str
     runs: Runs
-    shards: list[int]
+    shards: dict[int, int]
+    """Each with the first frame that its pieces are wanted from."""
 
 
 class CopyFrames(_Request):
@@ -71,6 +72,12 @@ class JournalState(Struct, frozen=True):
     """Frames that it saw on another member in its last round, and has yet to copy."""
     awaited: list[str]
     """Members that it has not copied from, while they could hold all that its disk has lost."""
+    appended: int
+    syncs: int
+    sync_s: float
+    """The time that those writes and syncs took."""
+    tips_behind: int
+    """How many of the frames that it has, of open logs, its own etcd did not yet show."""
 
 
 class FrameAnswer(Struct, omit_defaults=True):
@@ -82,6 +89,11 @@ class FrameAnswer(Struct, omit_defaults=True):
     frames: list[bytes] = []
     logs: dict[str, HeldFrames] = {}
     state: JournalState | None = None
+    gap_s: float = 0.0
+    """Its etcd is falling behind the tips, and asks each host to leave this long between two."""
+
+
+Reply = Callable[[FrameAnswer], None]
 
 
 class FramesUnavailable(Unavailable):
@@ -94,5 +106,5 @@ class FrameServerLink(Protocol):
     @property
     def name(self) -> str: ...
 
-    def send(self, request: FrameRequest) -> asyncio.Future[FrameAnswer]:
+    def send(self, request: FrameRequest, reply: Reply) -> None:
         """A failure is an answer with an `error`. The caller sets its own limit on the wait."""

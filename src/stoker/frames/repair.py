@@ -85,7 +85,7 @@ class Repair:
         self._note(peer, 0)
 
     def _wanted(self, log: str, held: HeldFrames) -> Runs:
-        lacking = runs.without(held.runs, self._journal.runs_of(log))
+        lacking = runs.without(held.runs, self._journal.index.runs_of(log))
         return lacking and runs.intersection(lacking, self._needs().of(log, held.birth))
 
     def _note(self, peer: FrameServerLink, lacking: int) -> None:
@@ -101,7 +101,7 @@ class Repair:
         try:
             began = loop.time()
             copies = (await ask(peer, CopyFrames(log, batch))).frames
-            frames = [(frame, data) for data in copies if (frame := codec.decode(data))]
+            frames = [(label, data) for data in copies if (label := codec.label_of(data))]
             if len(frames) < len(copies):
                 raise FramesUnavailable("a frame was damaged on its way")
             rest_s = _REST_SHARE * (loop.time() - began)

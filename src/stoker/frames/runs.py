@@ -1,5 +1,6 @@
 """Sets of frame numbers, as sorted runs from a first to a last. No two runs touch."""
 
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 
 Run = tuple[int, int]
@@ -38,6 +39,11 @@ def without(runs: Runs, others: Runs) -> Runs:
     starts = [0, *(last + 1 for _, last in others)]
     ends = [*(first - 1 for first, _ in others), ENDLESS]
     return intersection(runs, union(zip(starts, ends, strict=True)))
+
+
+def contains(runs: Runs, number: int) -> bool:
+    after = bisect_right(runs, (number, ENDLESS))
+    return after > 0 and number <= runs[after - 1][1]
 
 
 def count(runs: Runs) -> int:

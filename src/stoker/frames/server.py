@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from stoker.errors import Unavailable
 from stoker.frames import codec, runs
-from stoker.frames.journal import Journal, Offload, Place, on_the_loop
+from stoker.frames.index import Place
+from stoker.frames.journal import Journal, Offload, on_the_loop
 from stoker.frames.messages import (
     PIN_S,
     AppendFrame,
@@ -20,6 +21,7 @@ from stoker.frames.messages import (
     ListFrames,
     PinFrames,
     ReadPieces,
+    Reply,
 )
 from stoker.frames.needs import EVERYTHING, MemberLedger, Needs
 from stoker.frames.repair import Repair
@@ -32,12 +34,29 @@ LOOK_EVERY_S = 3.0
 """How often it reads from its etcd which frames are needed."""
 IDLE_LOG_S = 600.0
 """An open log that no shard names is forgotten after this long, since its host may be dead."""
+LAG_FRAMES_MAX = 100
+"""Its etcd lags once it shows so many fewer frames of some log than this member has."""
+LAGGING_TIPS_PER_S = 500
+"""What all hosts together are then asked to keep to. A tenth of a core applies about 1,000."""
+GAP_S_MAX = 0.1
 _ANSWER_BYTES = 2 * MIB
-_ANSWER_FRAMES = 4000
+_ANSWER_PLACES = 1000
 """Together they keep a read from holding appends up for over a few milliseconds."""
 _FIRST_LOOK_S = 0.2
 _DONE = FrameAnswer()
 _UNSURE = FrameAnswer("its copy of the ledger does not show the history that the log is of")
+
+
+def _for_one_answer(places: Iterable[Place]) -> list[Place]:
+    """The first of them. It never parts the pieces of one frame."""
+    taken, size = list[Place](), 0
+    for place in places:
+        is_full = size >= _ANSWER_BYTES or len(taken) >= _ANSWER_PLACES
+        if is_full and place.number != taken[-1].number:
+            break
+        taken.append(place)
+        size += place.size
+    return taken
 
 
 class FrameServer:
@@ -55,6 +74,8 @@ class FrameServer:
         self._repair = Repair(self.journal, peers, lambda: self._needs)
         self._clock = asyncio.get_running_loop().time
         self._pinned_until = 0.0
+        self._appended = self._tips_behind = 0
+        self._confirmation = _DONE
         self._unnamed: dict[tuple[str, int], float] = {}
         """Since when each log that no shard names has had its tip."""
         self._tasks: dict[asyncio.Task[None], None] = {}
@@ -65,7 +86,7 @@ class FrameServer:
             for job in (journal.keep_writing, journal.load, self._repair.run, self._keep_trimming):
                 tasks.create_task(job())
 
-    def handle(self, request: FrameRequest, reply: Callable[[FrameAnswer], None]) -> None:
+    def handle(self, request: FrameRequest, reply: Reply) -> None:
         if type(request) is AppendFrame:  # Every commit sends one, so it is spared a task.
             return self._append(request.frame, reply)
 
@@ -78,14 +99,15 @@ class FrameServer:
         self._tasks[task := asyncio.create_task(answer())] = None
         task.add_done_callback(self._tasks.pop)
 
-    def _append(self, data: bytes, reply: Callable[[FrameAnswer], None]) -> None:
+    def _append(self, data: bytes, reply: Reply) -> None:
         """A frame of another history is stored but not confirmed, since it may be dropped."""
-        if (frame := codec.decode(data)) is None:
+        if (label := codec.label_of(data)) is None:
             return reply(FrameAnswer("a frame was damaged on its way"))
-        done = _DONE if frame.birth.history == self._needs.history else _UNSURE
-        if self.journal.has(frame):  # A slow member may have copied it from a peer meanwhile.
+        done = self._confirmation if label.birth.history == self._needs.history else _UNSURE
+        if self.journal.index.has(label.log, label.number):  # It may have copied it meanwhile.
             return reply(done)
-        self.journal.append([(frame, data)], lambda why: reply(FrameAnswer(why) if why else done))
+        self._appended += 1
+        self.journal.append([(label, data)], lambda why: reply(FrameAnswer(why) if why else done))
 
     async def _answer(self, request: FrameRequest) -> FrameAnswer:
         journal, repair = self.journal, self._repair
@@ -93,54 +115,44 @@ class FrameServer:
             case ReadPieces():
                 return await self._read_pieces(request)
             case CopyFrames():
-                while places := self._select(request, lambda place: True)[1]:
-                    if found := await journal.read(request.log, places):
-                        return FrameAnswer(frames=[data for _, data in reversed(found.values())])
+                wanted = runs.union(request.runs)
+                while places := _for_one_answer(journal.index.frames(request.log, wanted)):
+                    if found := await journal.read_frames(request.log, places):
+                        return FrameAnswer(frames=[*reversed(found.values())])
             case ListFrames():
                 if not journal.loaded.is_set():
                     return FrameAnswer("it is still reading its disk")
-                return FrameAnswer(logs=journal.holdings(self._needs))
+                return FrameAnswer(logs=journal.index.holdings(self._needs))
             case PinFrames():
                 self._pinned_until = self._clock() + PIN_S
             case DescribeFrames():
-                progress = repair.copied, repair.lacking, repair.awaited
-                state = JournalState(journal.used_bytes, journal.has_room, *progress)
+                state = JournalState(
+                    journal.used_bytes, journal.has_room, repair.copied, repair.lacking,
+                    repair.awaited, self._appended, journal.syncs, journal.sync_s,
+                    self._tips_behind,
+                )  # fmt: skip
                 return FrameAnswer(state=state)
         return _DONE
 
     async def _read_pieces(self, request: ReadPieces) -> FrameAnswer:
-        shards = set(request.shards)
-        covered, places = self._select(request, lambda place: not shards.isdisjoint(place.shards))
-        found = await self.journal.read(request.log, places)
-        pieces = [
-            (number, piece)
-            for number, (frame, _) in found.items()
-            for piece in frame.pieces
-            if piece.shard in shards
-        ]
-        unreadable = runs.of_numbers(places.keys() - found.keys())
-        return FrameAnswer(runs=runs.without(covered, unreadable), pieces=pieces)
-
-    def _select(
-        self, request: ReadPieces | CopyFrames, must_read: Callable[[Place], bool]
-    ) -> tuple[runs.Runs, dict[int, Place]]:
-        """The frames that one answer covers, and those of them that must be read."""
-        wanted, places, size, oldest = runs.union(request.runs), dict[int, Place](), 0, 0
-        for seen, (oldest, place) in enumerate(self.journal.places(request.log, wanted), 1):
-            if must_read(place):
-                places[oldest] = place
-                size += place.size
-            if size >= _ANSWER_BYTES or seen == _ANSWER_FRAMES:
-                break
-        held = runs.intersection(self.journal.runs_of(request.log), wanted)
-        return runs.intersection(held, [(oldest, runs.ENDLESS)]), places
+        index, name = self.journal.index, request.log
+        covered = runs.intersection(index.runs_of(name), runs.union(request.runs))
+        places = _for_one_answer(every := index.pieces(name, covered, request.shards))
+        if len(places) < len(every):
+            covered = runs.intersection(covered, [(places[-1].number, runs.ENDLESS)])
+        found = await self.journal.read_pieces(name, places)
+        unreadable = {place.number for place in places if place not in found}
+        pieces = [(at.number, piece) for at, piece in found.items() if at.number not in unreadable]
+        return FrameAnswer(runs=runs.without(covered, runs.of_numbers(unreadable)), pieces=pieces)
 
     async def _keep_trimming(self) -> None:
         """It drops by the snapshot before the last. A lone etcd may show what it has not synced."""
         while True:
             earlier = self._needs
+            newest = {name: self.journal.index.runs_of(name)[-1:] for name in earlier.open_logs}
             with suppress(Unavailable):
                 self._needs = await self._ledger.needs()
+                self._note_lag({name: held[0][1] for name, held in newest.items() if held})
             history = self._needs.history
             try:
                 is_pinned = self._clock() < self._pinned_until
@@ -152,6 +164,13 @@ class FrameServer:
             with suppress(Unavailable):
                 await self._forget_logs(self._needs)
             await asyncio.sleep(_FIRST_LOOK_S if history is None else LOOK_EVERY_S)
+
+    def _note_lag(self, newest: dict[str, int]) -> None:
+        """`newest` has the last frame of each log that it held before it read the tips."""
+        tips, hosts = self._needs.tips, len(self._needs.open_logs)
+        lags = [max(0, last - tips.get(name, last)) for name, last in newest.items()]
+        gap_s = hosts / LAGGING_TIPS_PER_S if max(lags, default=0) > LAG_FRAMES_MAX else 0.0
+        self._tips_behind, self._confirmation = sum(lags), FrameAnswer(gap_s=min(gap_s, GAP_S_MAX))
 
     async def _forget_logs(self, needs: Needs) -> None:
         now = self._clock()

@@ -19,7 +19,7 @@ from typing import cast
 import msgspec
 
 from stoker.config import split_address
-from stoker.frames.messages import CopyFrames, FrameAnswer, FrameRequest, ReadPieces
+from stoker.frames.messages import CopyFrames, FrameAnswer, FrameRequest, ReadPieces, Reply
 from stoker.limits import MIB
 from stoker.net.names import HostName
 
@@ -38,7 +38,7 @@ _encode = msgspec.msgpack.Encoder().encode
 _REQUEST: msgspec.msgpack.Decoder[FrameRequest] = msgspec.msgpack.Decoder(FrameRequest)
 _ANSWER = msgspec.msgpack.Decoder(FrameAnswer)
 
-Handle = Callable[[FrameRequest, Callable[[FrameAnswer], None]], None]
+Handle = Callable[[FrameRequest, Reply], None]
 
 
 def _message(serial: int, value: object) -> bytes:
@@ -115,7 +115,7 @@ class _Connection:
         """Why it has ended, if it has."""
         self.heard_s = self._loop.time()
         """When it last had an answer, began to wait for one, or ended."""
-        self.waiting: dict[int, tuple[asyncio.Future[FrameAnswer], int]] = {}
+        self.waiting: dict[int, tuple[Reply, int]] = {}
         self.backlog_bytes = 0
         self._serials = count(1)
         self._unsent: list[bytes] = []
@@ -124,11 +124,11 @@ class _Connection:
         self._is_connected = self._is_greeted = False
         self.task = asyncio.create_task(self._run(member))
 
-    def send(self, request: FrameRequest, answer: asyncio.Future[FrameAnswer]) -> None:
+    def send(self, request: FrameRequest, reply: Reply) -> None:
         if not self.waiting:
             self.heard_s = self._loop.time()
         data = _message(serial := next(self._serials), request)
-        self.waiting[serial] = answer, len(data) + _REQUEST_BYTES
+        self.waiting[serial] = reply, len(data) + _REQUEST_BYTES
         self.backlog_bytes += len(data) + _REQUEST_BYTES
         self._unsent.append(data)
         self._flush()
@@ -137,7 +137,7 @@ class _Connection:
         self.task.cancel()
         self.trouble, self.heard_s, self._unsent = cause, self._loop.time(), []
         while self.waiting:
-            self.waiting.popitem()[1][0].set_result(FrameAnswer(cause))
+            self.waiting.popitem()[1][0](FrameAnswer(cause))
 
     async def _run(self, member: "RemoteFrames") -> None:
         (host, port), stream, transport = split_address(member.address), self._stream, None
@@ -181,9 +181,9 @@ class _Connection:
         decoded = _ANSWER.decode(body)
         if serial not in self.waiting:
             raise ValueError("it answered what was not asked")
-        answer, size = self.waiting.pop(serial)
+        reply, size = self.waiting.pop(serial)
         self.heard_s, self.backlog_bytes = self._loop.time(), self.backlog_bytes - size
-        answer.set_result(decoded)
+        reply(decoded)
 
 
 class RemoteFrames:
@@ -203,9 +203,8 @@ class RemoteFrames:
         self.host_name = HostName(split_address(address)[0])
         self._connections: dict[bool, _Connection] = {}
 
-    def send(self, request: FrameRequest) -> asyncio.Future[FrameAnswer]:
+    def send(self, request: FrameRequest, reply: Reply) -> None:
         loop, is_read = asyncio.get_running_loop(), isinstance(request, ReadPieces | CopyFrames)
-        answer: asyncio.Future[FrameAnswer] = loop.create_future()
         connection = self._connections.get(is_read)
         quiet_s = loop.time() - connection.heard_s if connection else inf
         if connection and connection.waiting and quiet_s > _SILENCE_S:
@@ -213,10 +212,9 @@ class RemoteFrames:
         if connection is None or (connection.trouble and quiet_s > _RECONNECT_S):
             connection = self._connections[is_read] = _Connection(self)
         if connection.trouble or connection.backlog_bytes > BACKLOG_BYTES_MAX:
-            answer.set_result(FrameAnswer(connection.trouble or f"{self.name} has fallen behind"))
+            reply(FrameAnswer(connection.trouble or f"{self.name} has fallen behind"))
         else:
-            connection.send(request, answer)
-        return answer
+            connection.send(request, reply)
 
     async def close(self) -> None:
         """End every request and connection. It can be used again."""

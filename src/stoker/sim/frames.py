@@ -6,7 +6,7 @@ from contextvars import Context
 from functools import partial
 from typing import TypeVar
 
-from stoker.frames.messages import FrameAnswer, FrameRequest, FramesUnavailable
+from stoker.frames.messages import FrameAnswer, FrameRequest, FramesUnavailable, Reply
 from stoker.frames.needs import Needs
 from stoker.frames.server import FrameServer
 from stoker.ledger.frame_keys import FRAME_KEYS, forget_log, needs_in
@@ -78,10 +78,13 @@ class _Route:
         self.name = member.name
         self._frames, self._member, self._place, self._process = frames, member, place, process
 
-    def send(self, request: FrameRequest) -> asyncio.Future[FrameAnswer]:
+    def send(self, request: FrameRequest, reply: Reply) -> None:
         if self._process.dead:
             raise asyncio.CancelledError
-        return running_loop().create_task(self._carry(request), context=Context())
+        carried = running_loop().create_task(self._carry(request), context=Context())
+        carried.add_done_callback(
+            lambda _: None if carried.cancelled() else reply(carried.result())
+        )
 
     async def _carry(self, request: FrameRequest) -> FrameAnswer:
         disks, member = self._frames.disks, self._member

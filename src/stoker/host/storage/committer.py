@@ -1,13 +1,17 @@
-"""Group commit: one round at a time for all of a host's shards in one ledger cluster."""
+"""Group commit: rounds for all of a host's shards in one ledger cluster.
+
+Rounds of keys go one at a time. Those in frames may overlap, but a shard is in only one at a time.
+"""
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextvars import copy_context
+from functools import partial
 from operator import attrgetter
 
 from stoker.containment import InternalErrors
-from stoker.host.storage.frame_writer import RETRY_S, FrameWriter
+from stoker.host.storage.frame_writer import RETRY_S, WRITES_MAX, FrameWriter
 from stoker.host.storage.log import ROOM_BYTES, Commit, FramedCommit, ShardLog
 from stoker.host.storage.owner_versions import new_versions
 from stoker.ledger.interface import (
@@ -25,10 +29,13 @@ TXNS_A_ROUND_MAX = 24
 """A transaction has room for the guards of 50 shards. More go in others, side by side, so that a
 host whose rounds are slow does more in each. This is half of what the ledger's client sends at
 once, and leaves room for beats."""
+FRAMES_AT_ONCE = 4
+"""Rounds in frames that may be under way together."""
 _URGENT = attrgetter("urgent")
 
 Batch = list[tuple[ShardLog, Commit]]
 FramedBatch = list[tuple[ShardLog, Commit, FramedCommit]]
+Landing = Coroutine[None, None, bool]
 
 
 def _framed(writer: FrameWriter, batches: list[Batch]) -> FramedBatch:
@@ -39,9 +46,9 @@ def _framed(writer: FrameWriter, batches: list[Batch]) -> FramedBatch:
         if any(commit.batch.items for _, commit in commits):
             writer.want_log()
         return []
-    framed, room = FramedBatch(), TXN_OPS_MAX - 2
+    framed, room = FramedBatch(), WRITES_MAX
     for log, commit in commits:
-        if (rest := log.in_frame(open_log.name, open_log.tip + 1)) and len(rest.writes) <= room:
+        if (rest := log.in_frame(open_log.name, open_log.last + 1)) and len(rest.writes) <= room:
             framed.append((log, commit, rest))
             room -= len(rest.writes)
     return framed if any(rest.piece for _, _, rest in framed) else []
@@ -67,6 +74,11 @@ class Committer:
         self._after_commit = after_commit
         self._writer = writer
         self._waiting: dict[ShardLog, None] = {}
+        self._in_frames: set[ShardLog] = set()
+        """Those whose commit is in a frame that is under way."""
+        self._framings: dict[asyncio.Task[None], None] = {}
+        self._error: BaseException | None = None
+        """What one of those raised. It ends `run`, as it would in a round of keys."""
         self._loop = asyncio.get_running_loop()
         self._context = copy_context()
         self._due: asyncio.Future[None] = self._loop.create_future()
@@ -74,8 +86,12 @@ class Committer:
         """`run` waits for `_due`, and no timer is set for that."""
         self._next_tick_s = 0.0
         """The tick after the one that the next commit belongs to."""
+        self._round_s = 0.0
+        """When the last round began."""
 
     def wake(self, log: ShardLog) -> None:
+        if log in self._in_frames:
+            return
         self._waiting[log] = None
         if self._idle:
             self._idle = False
@@ -91,7 +107,8 @@ class Committer:
         try:
             await self._run_rounds()
         finally:
-            opening.cancel()
+            for task in (opening, *self._framings):
+                task.cancel()
 
     async def _run_rounds(self) -> None:
         loop, behind = self._loop, False
@@ -102,32 +119,74 @@ class Committer:
                 await self._due
             else:
                 await asyncio.sleep(0)  # What the last commit has set going comes first.
+            if self._error:
+                raise self._error
             batches, behind = self._next_batches()
-            if self._writer and batches[0]:
-                await self._send_with_frame(self._writer, batches)
-            elif len(batches) > 1:
-                await asyncio.gather(*map(self._send, batches))
-            elif batches[0]:
-                await self._send(batches[0])
-            else:
+            if not batches[0]:
                 continue
+            self._round_s = loop.time()
+            if self._writer:
+                batches = self._start_frame(self._writer, batches)
+            if len(batches) > 1:
+                await asyncio.gather(*map(self._send, batches))
+            elif batches:
+                await self._send(batches[0])
+            if len(self._framings) >= FRAMES_AT_ONCE:
+                await asyncio.wait(self._framings, return_when=asyncio.FIRST_COMPLETED)
             behind = behind or loop.time() > self._next_tick_s
 
-    async def _send_with_frame(self, writer: FrameWriter, batches: list[Batch]) -> None:
-        """The commits that cannot go with the round's frame go beside it, as keys."""
+    def _start_frame(self, writer: FrameWriter, batches: list[Batch]) -> list[Batch]:
+        """Returns the commits that cannot go with the round's frame. They go beside it, as keys."""
         framed = _framed(writer, batches)
         for batch in batches:
             for _, commit in batch:
                 commit.was_sent = True
-        in_frame = {log: commit for log, commit, _ in framed}
-        rest = ([each for each in batch if each[0] not in in_frame] for batch in batches)
-        sends = [self._send(batch) for batch in rest if batch]
-        sends += [self._send([*in_frame.items()], framed)] if framed else []
-        await (sends[0] if len(sends) == 1 else asyncio.gather(*sends))
+        if not framed:
+            return batches
+        pieces = [rest.piece for _, _, rest in framed if rest.piece]
+        guards = [guard for _, _, rest in framed for guard in rest.guards]
+        writes = [write for _, _, rest in framed for write in rest.writes]
+        began, landing = self._loop.time(), writer.commit(pieces, guards, writes)
+        self._in_frames.update(log for log, _, _ in framed)
+        task = asyncio.create_task(self._end_frame(framed, landing, began, self._next_tick_s))
+        self._framings[task] = None
+        task.add_done_callback(partial(self._forget_framing, landing))
+        rest = ([each for each in batch if each[0] not in self._in_frames] for batch in batches)
+        return [batch for batch in rest if batch]
 
-    async def _send(self, batch: Batch, framed: FramedBatch | None = None) -> None:
+    def _forget_framing(self, landing: Landing, task: asyncio.Task[None]) -> None:
+        del self._framings[task]
+        landing.close()  # The task may have been cancelled before it began.
+        if not task.cancelled() and (error := task.exception()):
+            self._error = error
+            self._ring()
+
+    async def _end_frame(
+        self, framed: FramedBatch, landing: Landing, began: float, next_tick_s: float
+    ) -> None:
+        """If it fails, its commits go as keys, whose guards tell which shards have been lost."""
+        try:
+            has_landed = await landing
+        except Exception:
+            has_landed = False
+            for log, _, _ in framed:
+                log.fail(self._errors)
+        if has_landed:
+            for log, commit, rest in framed:
+                commit.sources = rest.sources
+                log.committed()
+            self.latencies_s.append(self._loop.time() - began)
+        self._in_frames.difference_update(log for log, _, _ in framed)
+        pending = [log for log, _, _ in framed if log.pending]
+        for log in pending:
+            self.wake(log)
+        if pending and self._loop.time() > next_tick_s:  # They have missed a round.
+            self._ring()
+        self._after_commit()
+
+    async def _send(self, batch: Batch) -> None:
         began = self._loop.time()
-        if await (self._commit_frame(framed) if framed else self._commit(batch)):
+        if await self._commit(batch):
             self.latencies_s.append(self._loop.time() - began)
         for log, _ in batch:
             if log.pending:
@@ -137,6 +196,10 @@ class Committer:
     def _await_tick(self, behind: bool) -> bool:
         """Set a timer for the next tick, unless the commit must not wait for it."""
         pause_s = self._pause_s()
+        if pause_s and self._writer and (gap_s := self._writer.gap_s()) > self._tick.period_s:
+            behind = False
+            while self._loop.time() + pause_s < self._round_s + gap_s - self._tick.period_s / 2:
+                pause_s += self._tick.period_s
         self._next_tick_s = self._loop.time() + pause_s
         if behind or not pause_s or any(map(_URGENT, self._waiting)):
             return False
@@ -175,25 +238,6 @@ class Committer:
                 batches[-1].append((log, commit))
             self._waiting.pop(log, None)
         return batches, bool(self._waiting)
-
-    async def _commit_frame(self, framed: FramedBatch) -> bool:
-        """If it fails, its commits go as keys, whose guards tell which shards have been lost."""
-        assert self._writer is not None
-        pieces = [rest.piece for _, _, rest in framed if rest.piece]
-        guards = [guard for _, _, rest in framed for guard in rest.guards]
-        writes = [write for _, _, rest in framed for write in rest.writes]
-        try:
-            if not await self._writer.commit(pieces, guards, writes):
-                return False
-        except Exception:
-            for log, _, _ in framed:
-                log.fail(self._errors)
-            return False
-        self._counters["commits"] += 1
-        for log, commit, rest in framed:
-            commit.sources = rest.sources
-            log.committed()
-        return True
 
     async def _commit(self, batch: Batch) -> bool:
         guards: list[Guard] = []

@@ -50,12 +50,12 @@ async def merged_logs(
     frame of its spans cannot be read, since that frame may hold a piece of it."""
     own = {shard: runs_by_log(each.spans) for shard, each in sources.items()}
     wanted = runs_by_log(span for each in sources.values() for span in each.spans)
-    readers = {log: [shard for shard in own if log in own[shard]] for log in wanted}
+    readers = {log: {n: its[log][0][0] for n, its in own.items() if its.get(log)} for log in wanted}
     reads = await asyncio.gather(*(frames.read(log, wanted[log], readers[log]) for log in wanted))
     found = {shard: dict(keys.get(shard, ())) for shard in sources}
     for log, (pieces, _) in zip(wanted, reads, strict=True):
         for number, piece in pieces:
-            if any(first <= number <= last for first, last in own[piece.shard][log]):
+            if runs.contains(own[piece.shard][log], number):
                 found[piece.shard][log_key(piece.shard, piece.seq)] = piece.value
     for log, (_, missing) in zip(wanted, reads, strict=True):
         for shard in readers[log]:
