@@ -6,7 +6,7 @@ not walk, and which leave together with their file.
 
 from array import array
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import compress, count
@@ -49,11 +49,16 @@ class _Log:
 class _Contents:
     """What one file has of one log."""
 
+    first: int = runs.ENDLESS
+    last: int = 0
     numbers: "array[int]" = field(default_factory=_integers)
     shards: "array[int]" = field(default_factory=_integers)
     """Of each piece."""
     pieces: "array[int]" = field(default_factory=_integers)
     """Three numbers for each: that of its frame, its offset and its size."""
+
+    def overlaps(self, wanted: Runs) -> bool:
+        return bool(runs.intersection(wanted, [(self.first, self.last)]))
 
 
 class Index:
@@ -87,6 +92,7 @@ class Index:
         else:
             held.runs = runs.union([*held.runs, (number, number)])
         contents, at = self._contents[segment][label.log], offset + size - sum(label.sizes)
+        contents.first, contents.last = min(contents.first, number), max(contents.last, number)
         contents.numbers.append(number)
         contents.shards.extend(label.shards)
         for piece_size in label.sizes:
@@ -115,16 +121,21 @@ class Index:
 
     def _segments_with(self, log: str, wanted: Runs) -> Iterator[tuple[int, _Contents]]:
         for segment, logs in self._contents.items() if log in self._logs else ():
-            if log in logs and _overlaps(logs[log].numbers, wanted):
+            if log in logs and logs[log].overlaps(wanted):
                 yield segment, logs[log]
 
     def has_any(self, segment: int, wanted: Mapping[str, Runs]) -> bool:
         logs = self._contents.get(segment, {}).items()
-        return any(_overlaps(contents.numbers, wanted.get(log, [])) for log, contents in logs)
+        return any(contents.overlaps(wanted.get(log, [])) for log, contents in logs)
 
-    def forget_segment(self, segment: int) -> None:
-        for log, contents in self._contents.pop(segment, {}).items():
+    def forget_segment(self, segment: int) -> Iterator[None]:
+        """It yields after each log, so that appends need not wait for the whole."""
+        logs = self._contents[segment]
+        while logs:
+            log, contents = logs.popitem()
             self.forget(log, contents.numbers, segment)
+            yield
+        del self._contents[segment]
 
     def forget(self, log: str, numbers: Iterable[int], segment: int) -> None:
         if held := self._logs.get(log):
@@ -134,7 +145,3 @@ class Index:
             held.runs = runs.without(held.runs, runs.of_numbers(here))
             if not held.frames:
                 del self._logs[log]
-
-
-def _overlaps(numbers: Collection[int], wanted: Runs) -> bool:
-    return bool(wanted and runs.intersection(wanted, [(min(numbers), max(numbers))]))

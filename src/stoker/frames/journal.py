@@ -185,7 +185,7 @@ class Journal:
         """Raises `OSError`, and the next call then tries those files again."""
         needed = {name: held.runs for name, held in self.index.holdings(needs).items()}
         for number in [n for n in self._segments if not self._is_needed(n, needed)]:
-            self._forget_segment(number)
+            await self._forget_segment(number)
             self._dropped.append(number)
         while self._dropped:
             await self._offload(partial(self._files.remove, self._dropped[-1]))
@@ -205,9 +205,10 @@ class Journal:
         for number in sorted(gone):
             self._segments[number].begun_s = -inf
             if number != self._newest or not self._is_writing:
-                self._forget_segment(number)
+                await self._forget_segment(number)
         self.has_room = await self._offload(self._files.free_bytes) >= FREE_BYTES_MIN
 
-    def _forget_segment(self, number: int) -> None:
+    async def _forget_segment(self, number: int) -> None:
         del self._segments[number]
-        self.index.forget_segment(number)
+        for _ in self.index.forget_segment(number):
+            await asyncio.sleep(0)

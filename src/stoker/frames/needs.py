@@ -1,6 +1,7 @@
 """Which frames a member must keep, by one snapshot of its own copy of the ledger."""
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from stoker.frames import runs
@@ -28,6 +29,19 @@ class Needs(NamedTuple):
 
 
 EVERYTHING = Needs(None, 0, {}, {}, frozenset())
+
+
+def joined(parts: Sequence[Needs]) -> Needs:
+    """Each part was made from some of the keys of one snapshot."""
+    named = defaultdict[str, Runs](list)
+    for part in parts:
+        for log, its in part.named.items():
+            named[log] += its
+    return parts[0]._replace(
+        tips={log: tip for part in parts for log, tip in part.tips.items()},
+        named={log: runs.union(its) for log, its in named.items()},
+        open_logs=frozenset().union(*(part.open_logs for part in parts)),
+    )
 
 
 class MemberLedger(Protocol):

@@ -53,9 +53,12 @@ class DiskSegments:
     def sync(self, number: int) -> None:
         if number == self._newest and self._is_named:
             return os.fdatasync(self._descriptor)
+        paths = [self._folder, self._folder.parent]
         if number == self._newest:  # A later descriptor may not be told of a write that failed.
             os.fsync(self._descriptor)
-        for path in (self._path(number), self._folder, self._folder.parent):
+        else:
+            paths.insert(0, self._path(number))
+        for path in paths:
             descriptor = os.open(path, os.O_RDONLY)
             try:
                 os.fsync(descriptor)

@@ -50,6 +50,11 @@ _BACKLOG_MAX = 100_000
 """Of entries that it has taken and not applied. A restart would only read them all again."""
 
 
+def _backlog(status: pb.StatusResponse) -> int:
+    """The committed entries that it has yet to apply."""
+    return int(status.raft_index - status.raft_applied_index)
+
+
 class MemberSetting(NamedTuple):
     ledger: LedgerConfig
     member: LedgerMember
@@ -257,10 +262,18 @@ class EtcdProcess:
             await asyncio.sleep(MAINTENANCE_S)
 
     async def _must_drop_backlog(self, status: pb.StatusResponse) -> bool:
-        """Only beside frames, since a copy of the log's keys would drag its source down too."""
-        is_far_behind = status.raft_index - status.raft_applied_index > _BACKLOG_MAX
+        """Only beside frames, since a copy of the log's keys would drag its source down too.
+
+        Two that stopped together would stop the cell. So a member gives way to any before it in
+        the configuration that is half as far behind, and that one cannot get there meanwhile."""
+        if _backlog(status) <= _BACKLOG_MAX or not self._folder.has_frames():
+            return False
+        statuses = await self._membership.ledger.statuses()
+        earlier = statuses[: self._ledger.members.index(self._member)]
+        if not all(each and _backlog(each) < _BACKLOG_MAX / 2 for each in earlier):
+            return False
         try:
-            return is_far_behind and self._folder.has_frames() and await self._could_rejoin()
+            return await self._could_rejoin()
         except LedgerUnavailable:
             return False
 

@@ -4,9 +4,10 @@ Every commit waits for it, so it does not share an interpreter with the blob ser
 """
 
 import asyncio
+import gc
 from pathlib import Path
 
-from stoker.frames.needs import Needs
+from stoker.frames.needs import Needs, joined
 from stoker.frames.segments import DiskSegments
 from stoker.frames.server import FrameServer
 from stoker.frames.wire import serve_connection
@@ -22,6 +23,8 @@ from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.net.tls import server_context
 
 _TIMEOUT_S = 10.0
+_KEYS_A_TURN = 64
+"""A full cell's keys take 30 ms to decode, and all members would stop appending together."""
 
 
 class _OwnLedger:
@@ -34,8 +37,13 @@ class _OwnLedger:
         """One range is one snapshot, and a learner answers it too."""
         history = b"".join(each.value for each in (await self._read(Range.key(FOUNDING_KEY))).kvs)
         reply = await self._read(FRAME_KEYS)
-        items = [(each.key, unseal(each.key, each.value)) for each in reply.kvs]
-        return needs_in(items, history, reply.header.revision)
+        parts = [needs_in([], history, reply.header.revision)]
+        for start in range(0, len(reply.kvs), _KEYS_A_TURN):
+            await asyncio.sleep(0)
+            some = reply.kvs[start : start + _KEYS_A_TURN]
+            items = [(each.key, unseal(each.key, each.value)) for each in some]
+            parts.append(needs_in(items, history, reply.header.revision))
+        return joined(parts)
 
     async def _read(self, span: Range) -> pb.RangeResponse:
         request = pb.RangeRequest(key=span.start, range_end=span.end, serializable=True)
@@ -50,6 +58,7 @@ async def _serve(spec: ServerSpec) -> None:
     server = FrameServer(DiskSegments(Path(spec.folder)), peers, _OwnLedger(spec))
     greeting = [member.peer for member in spec.ledger.members]
     tls = server_context(spec.tls) if spec.tls else None
+    gc.freeze()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(server.run())
         async for accepted in connections():
