@@ -9,7 +9,7 @@ import json
 import time
 
 from stoker.control.executors import Completion
-from stoker.engines import replies
+from stoker.engines import repeats, replies
 from stoker.engines.evidence import evidence_of
 
 STREAMS, TOKENS = 500, 280
@@ -57,12 +57,13 @@ def token_us(part: str, at_once: int) -> float:
 
 def main() -> None:
     print("us a token, reading 1, 4 and 40 at once")
-    for path in ("short", "long"):
+    for path in ("native", "short", "long"):
         for part in PARTS:
             best = (min(token_us(part, at_once) for _ in range(3)) for at_once in (1, 4, 40))
             print(f"{path} path, {part:10}", *(f"{each:6.2f}" for each in best))
-        replies.read_run = lambda events, last: None
-        replies.ReplyReader._read_events = replies.ReplyReader._read_lines
+        repeats.FORM_TRIES = 0
+        if path == "short":
+            replies.ReplyReader._read_events = replies.ReplyReader._read_lines
 
 
 if __name__ == "__main__":

@@ -2,13 +2,14 @@
 
 import asyncio
 import json
+import re
 from random import Random
 
 import pytest
 from aiohttp import web
 
 from stoker.control.executors import Completion
-from stoker.engines import gulps, replies
+from stoker.engines import gulps, repeats, replies
 from stoker.engines.evidence import evidence_of
 from stoker.engines.failures import EngineError
 from stoker.protocol.live import joined
@@ -68,7 +69,10 @@ def read(pieces, evidence):
 @pytest.mark.parametrize("counts", [True, False])
 @pytest.mark.parametrize("lists", [True, False])
 @pytest.mark.parametrize("evidence", [evidence_of("vllm", "0.36.0", "", ""), None])
-def test_the_short_path_changes_no_outcome(evidence, lists, counts, monkeypatch):
+@pytest.mark.parametrize("compiled", [True, False])
+def test_the_short_path_changes_no_outcome(evidence, lists, counts, compiled, monkeypatch):
+    if not compiled:
+        monkeypatch.setattr(repeats, "FORM_TRIES", 0)
     read_run, runs = replies.read_run, []
     for seed in range(400):
         rng = Random(seed)
@@ -82,6 +86,44 @@ def test_the_short_path_changes_no_outcome(evidence, lists, counts, monkeypatch)
             patch.setattr(replies.EchoCutter, "cut", lambda _, piece: piece)
             assert quick == read([stream], evidence), seed
     assert sum(map(bool, runs)) > 100 or (evidence and not (lists or counts))
+
+
+def test_no_damage_to_an_event_passes_for_a_repeat(monkeypatch):
+    """Each stream has a few bytes changed, cut out or put in, and is read in whole events."""
+    evidence, scan, sizes = evidence_of("vllm", "0.36.0", "", ""), repeats.scan, []
+    junk = [b"", b"0", b"9" * 9, b",", b'"', b"\\", b"\n", b"\xff", b"\\ud83d", b"-", b".5", b" "]
+    for seed in range(4000):
+        rng = Random(seed)
+        stream = events_of(rng, True, True)
+        for _ in range(rng.choice([1, 1, 2])):
+            holes = [it.end() for it in re.finditer(rb'(ent|ing|nts)":"|ids":\[|ens":', stream)]
+            at = max(rng.choice(holes[1:]) + rng.randrange(-2, 4), holes[1])
+            stream = stream[:at] + rng.choice(junk) + stream[at + rng.randrange(3) :]
+        ends = [it.end() for it in re.finditer(b"\n\n", stream) if not rng.randrange(3)]
+        pieces = [stream[a:b] for a, b in zip([0, *ends], [*ends, None], strict=True)]
+        with monkeypatch.context() as patch:
+            patch.setattr(repeats, "scan", lambda *it: sizes.append(scan(*it)[0]) or scan(*it))
+            quick = read(pieces, evidence)
+            patch.setattr(replies, "read_run", lambda *_: None)
+            assert quick == read(pieces, evidence), seed
+    assert sum(map(bool, sizes)) > 2000
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"x": {"content": "a"}},
+        {"x": {"token_ids": [5]}},
+        {"x": {"completion_tokens": 5}},
+        {"usage": {"prompt_tokens": 7}},
+    ],
+)
+def test_an_event_with_a_hole_in_the_wrong_place_gives_no_form(fields):
+    def form_with(more):
+        event = json.dumps(delta(content="a") | more, separators=(",", ":"))
+        return repeats.form_of(f"data: {event}\n\n".encode(), "")
+
+    assert form_with({}).holes == b"s" and form_with(fields) is None
 
 
 def test_an_echo_that_breaks_off_takes_no_event_with_it():

@@ -120,9 +120,12 @@ def read_run(events: bytes, last: Delta) -> tuple[list[PlainEvent[Any]], list[st
     return (run, texts) if 0 < len(texts) == len(run) == len(lines) else None
 
 
-def last_event(events: bytes) -> bytes:
-    """The JSON of the last event of a run."""
-    return events.rpartition(_BETWEEN)[2].removeprefix(_OPENING)
+_decode_loosely = msgspec.json.Decoder(PlainEvent[dict[str, Any]]).decode
+
+
+def last_delta(events: bytes) -> dict[str, Any]:
+    """That of the last event of a run."""
+    return _decode_loosely(events.rpartition(_BETWEEN)[2].removeprefix(_OPENING)).choices[0].delta
 
 
 class EchoCutter:

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from stoker import limits
 from stoker.control.executors import Completion
+from stoker.engines import repeats
 from stoker.engines.bodies import ABSENT, ReplyBody, ReplyChoice, decode_halves, decode_reply
 from stoker.engines.deltas import Fields, join_fields, join_text, says_something
 from stoker.engines.endings import (
@@ -39,7 +40,8 @@ from stoker.engines.failures import (
 from stoker.engines.http import ReplyTooLarge
 from stoker.engines.live import Halves, coalesce
 from stoker.engines.options import offered_tools, stops_at, wants_several
-from stoker.engines.plain import COUNT_MAX, EchoCutter, PlainEvent, last_event, read_run
+from stoker.engines.plain import COUNT_MAX, EchoCutter, PlainEvent, last_delta, read_run
+from stoker.engines.repeats import Form
 from stoker.engines.tallies import TokenTally
 from stoker.engines.toolcalls import ToolCalls, stops_short
 from stoker.protocol.deltas import REASONING_FIELDS, Delta, Reasoning, reasoning_of
@@ -122,6 +124,10 @@ class ReplyReader(Struct, eq=False):
     """The last piece that its listener has had."""
     _run: bytes = b""
     """The last plain events, if they said more than text and `_latest` has yet to show it."""
+    _form: Form | None = None
+    """That of the last event, if it was plain."""
+    _formless: int = 0
+    """How many events in a row have repeated none."""
     _echo: EchoCutter = msgspec.field(default_factory=EchoCutter)
     _progressed: bool = False
     """What it is being fed has said something, though perhaps nothing that can be shown."""
@@ -154,6 +160,13 @@ class ReplyReader(Struct, eq=False):
 
     def feed_events(self, piece: bytes) -> bool:
         """Returns whether the reply has begun."""
+        if self._form and not self._rest and (size := self._read_repeats(piece, self._form)):
+            if size == len(piece):
+                self._told = told = self._untold.pop()
+                if on_text := self._completion.on_text:
+                    on_text(told)
+                return True
+            piece = piece[size:]
         if not self._streamed or self._echo.is_inside:
             piece = self._echo.cut(piece)
         piece, self._rest, self._progressed = self._rest + piece, b"", False
@@ -170,6 +183,49 @@ class ReplyReader(Struct, eq=False):
         return self.begun
 
     def _read_events(self, events: bytes) -> None:
+        """An event that repeats no form is read by itself, and may give the next one."""
+        while events and self._formless < repeats.FORM_TRIES:
+            size = self._read_repeats(events, self._form) if self._form else 0
+            if not size:
+                size = events.find(_EVENT_END) + len(_EVENT_END)
+                if size < len(_EVENT_END):  # What is left is the odd line break of three.
+                    break
+                self._formless += 1
+                if self._read_run(event := events[:size]):
+                    self._form = repeats.form_of(event, self._untold[-1])
+                else:
+                    self._read_lines(event)
+            events = events[size:]
+        if events:
+            self._form = None
+            self._read_halves(events)
+
+    def _read_repeats(self, events: bytes, form: Form) -> int:
+        """Reads those at the start that have this form, and returns their size."""
+        tally = self.tally
+        size, array, listed, token, count, total = repeats.scan(
+            events, form.literals, form.holes, tally.count
+        )
+        if not size:
+            return 0
+        try:
+            texts = repeats.decode_texts(array)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            self._formless = repeats.FORM_TRIES
+            return 0
+        tally.add_run(listed, count, texts[-1])
+        if count > self._output_tokens and count:
+            self._output_tokens = count
+        if total > self._total_tokens:
+            self._total_tokens = total
+        if listed:
+            self.last_token = token
+        self._formless = 0
+        last = self._untold[-1] if self._untold else self._told
+        self._add_run(last, texts, events[:size])
+        return size
+
+    def _read_halves(self, events: bytes) -> None:
         """Events that are not one run are halved, since few of them are other than plain."""
         if self._read_run(events):
             return
@@ -179,8 +235,8 @@ class ReplyReader(Struct, eq=False):
         if middle < 0:
             return self._read_lines(events)
         middle += len(_EVENT_END)
-        self._read_events(events[:middle])
-        self._read_events(events[middle:])
+        self._read_halves(events[:middle])
+        self._read_halves(events[middle:])
 
     def _read_run(self, events: bytes) -> bool:
         """Does what `_read_lines` would, if the events are plain. False: it has changed nothing."""
@@ -195,20 +251,27 @@ class ReplyReader(Struct, eq=False):
             return False
         if not self._count_run(run, texts[-1]):
             return False
+        self._add_run(last, texts, events)
+        if type(last) is Reasoning:  # Some releases send it under both names.
+            said = (event.choices[0].delta for event in run)
+            self._pieces[-len(run) :] = (
+                {name: text for name in REASONING_FIELDS if (text := getattr(each, name))}
+                for each in said
+            )
+        return True
+
+    def _add_run(self, last: Delta | None, texts: list[str], events: bytes) -> None:
         delta: Delta
-        if isinstance(last, str):
+        if type(last) is str:
             self._texts += texts
             delta, self._run = "".join(texts), b""
-        elif isinstance(last, Reasoning):
-            for event in run:
-                said = event.choices[0].delta
-                self._pieces.append({k: v for k in REASONING_FIELDS if (v := getattr(said, k))})
+        elif type(last) is Reasoning:
+            self._pieces += [{last.field: text} for text in texts]
             delta, self._run = Reasoning("".join(texts), last.field), events
         else:
-            assert calls is not None
-            delta, self._run = calls.extend(texts), events
+            assert self._calls is not None
+            delta, self._run = self._calls.extend(texts), events
         self._untold.append(delta)
-        return True
 
     def _count_run(self, run: list[PlainEvent[Any]], said: str) -> bool:
         """False: the counts need a closer look, and nothing has changed."""
@@ -234,11 +297,12 @@ class ReplyReader(Struct, eq=False):
 
     def _read_lines(self, piece: bytes) -> None:
         if self._run:  # A repeat of its last event must be known for one.
-            (choice,) = msgspec.json.decode(last_event(self._run))["choices"]
-            choice["delta"].pop("content", None)
-            self._latest, self._run = choice["delta"], b""
+            self._latest, self._run = last_delta(self._run), b""
+            self._latest.pop("content", None)
             self.tally.add_run(0, self.tally.count, repr(self._latest))
         *lines, self._rest = piece.split(b"\n")
+        if lines:
+            self._form = None
         if lines and not self._streamed:
             self._streamed, lines[0] = True, lines[0].removeprefix(BOM_UTF8)
         latest = self._latest

@@ -1,0 +1,60 @@
+"""The shortest path: events that repeat a plain one byte for byte, but for their text and counts.
+
+Such an event is plain too, so it needs no parsing. The comparing is done in C, and takes a tenth of
+the time. Where that was not compiled, `plain.py` reads them. See journal/cheap-tokens.md.
+"""
+
+import re
+
+from msgspec import Struct, json
+
+from stoker.engines.plain import read_run
+from stoker.protocol.deltas import Delta
+
+try:
+    from stoker.engines._repeats import scan as scan
+except ImportError:
+    FORM_TRIES = 0
+else:
+    FORM_TRIES = 8
+    """After so many events in a row that repeat none, a stream's are no longer compared."""
+
+decode_texts = json.Decoder(list[str]).decode
+
+_HOLE = re.compile(
+    rb'"(?:(?:content|reasoning|reasoning_content|arguments)": ?"(?P<s>(?:[^"\\]++|\\.)++)'
+    rb'|token_ids": ?\[(?P<l>[\d,]++)|completion_tokens": ?(?P<c>\d++)|total_tokens": ?(?P<t>\d++))'
+)
+_PROBES = {"s": "probe", "l": 900_000_001, "c": 900_000_002, "t": 900_000_003}
+
+
+class Form(Struct, gc=False):
+    """An event with holes: one for its text (`s`), and at most one each for its list of tokens
+    (`l`), its count of the reply's tokens (`c`) and its total (`t`)."""
+
+    literals: tuple[bytes, ...]
+    """What stands before, between and after the holes."""
+    holes: bytes
+
+
+def form_of(event: bytes, last: Delta) -> Form | None:
+    """Of a plain event that goes on with the part of `last`. The holes are guessed, and then
+    proved: each is filled with a value of its own, which the parser must find in its place."""
+    literals, holes, probe, at = [], "", b"", 0
+    for match in _HOLE.finditer(event):
+        assert match.lastgroup
+        literals.append(event[at : match.start(hole := match.lastgroup)])
+        probe += literals[-1] + str(_PROBES[hole]).encode()
+        holes, at = holes + hole, match.end()
+    if len(set(holes)) < len(holes) or not (found := read_run(probe + event[at:], last)):
+        return None
+    (parsed, *others), texts = found
+    got: dict[str, object] = {"s": texts[0]}
+    if tokens := parsed.choices[0].token_ids:
+        got["l"] = tokens[0] if len(tokens) == 1 else None
+    if parsed.usage:
+        got["c"] = parsed.usage.completion_tokens
+        got |= {"t": total} if (total := parsed.usage.total_tokens) else {}
+    if others or got != {hole: _PROBES[hole] for hole in holes}:
+        return None
+    return Form((*literals, event[at:]), holes.encode())
