@@ -44,5 +44,7 @@ LEASE_S = 3.5
 """A sandbox may serve its sessions for this long after it *sent* a read of its revocations."""
 LEASE_WAIT_S = 4.0
 """A host waits this long after a revocation commits. The margin covers clock rates and a kill."""
+RIGHTS_LEASE_S = 0.4
+"""A host pushes live text for this long after it began a read of the tenants' tokens."""
 SILENCE_S = 1.25
 """A node that has been silent for this long is treated as lost. A wrong guess only costs time."""

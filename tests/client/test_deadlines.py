@@ -7,7 +7,9 @@ import pytest
 
 from stoker.client import AsyncClient
 from stoker.client.failover import Failover
+from stoker.client.links import HttpLink
 from stoker.errors import Unavailable
+from stoker.protocol.requests import ReadEvents
 from stoker.sim.loop import run as run_virtual
 from tests.client.test_failover import First, ScriptedLink, now
 
@@ -120,3 +122,46 @@ async def test_bytes_that_keep_moving_are_not_sent_again(monkeypatch, direction)
                 task.cancel()
             await asyncio.gather(*handlers, return_exceptions=True)
     assert len(tries) == 1
+
+
+def test_a_stream_that_falls_silent_on_a_live_host_is_made_again():
+    async def main():
+        began, link = now(), ScriptedLink(NEVER)
+
+        async def follow(request):
+            yield [now() - began]
+            await asyncio.Future()
+
+        link.follow, link.owns = follow, bool
+        failover = Failover([link], None, First())
+        items = failover.follow(ReadEvents("s", None))
+        times = [await anext(items), await anext(items)]
+        await items.aclose()
+        await failover.close()
+        return times
+
+    first_s, second_s = run_virtual(main())
+    assert first_s == 0 and 60 <= second_s < 63
+
+
+def test_the_clients_of_one_loop_share_their_probes_and_all_notice_a_silence():
+    probes = []
+
+    class Link(HttpLink):
+        async def probe(self):
+            probes.append(now())
+            return now() < probes[0] + 10 or await asyncio.Future()
+
+    async def wait(number):
+        await asyncio.sleep(number / 100)
+        failover = Failover([Link("http://host.test", None, None)], 3, First())
+        with pytest.raises(Unavailable):
+            await failover.call(hang, 30)
+        await failover.close()
+        return now() - probes[0]
+
+    async def main():
+        return await asyncio.gather(*map(wait, range(100)))
+
+    assert all(12 <= took_s < 14.5 for took_s in run_virtual(main()))
+    assert sum(at_s < probes[0] + 10 for at_s in probes) <= 100  # Unshared: 2,000.

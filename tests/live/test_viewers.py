@@ -217,22 +217,51 @@ async def test_a_call_that_nobody_watched_leaves_no_partial_reply(c):
 
 @endings
 @pytest.mark.parametrize("name", ["host-0", "host-1"])
+@pytest.mark.parametrize("telling", ["is refused", "hangs", "works"])
+@pytest.mark.parametrize("reads", ["work", "hang"])
 @simulated(hosts=2, shards=1, tenants=OPERATORS)
-async def test_no_text_follows_the_end_of_a_viewers_token(c, change, name):
+async def test_no_text_follows_the_end_of_a_viewers_token(c, change, name, telling, reads):
+    """Whether or not the session's owner can be told, or can read the ledger itself."""
     session, pushed = await c.user.open("team", {"counts": [[400]]}), []
     reading = rq.ReadEvents(session.id, None, 0, 30, "", listener=pushed.append)
     poll = asyncio.create_task(send(c.hosts[name], "ended", reading))
     await session.send(True)
     await asyncio.sleep(2)
     other, owner = sorted(c.hosts.values(), key=lambda host: 0 in host.shards)
-    with patch.object(
-        owner._operations, "answer", return_value=op.TenantList([])
-    ):  # It is not told.
-        await send(other, "kept", op.SetTenant("ended", op.TenantChange(**change)))
-        count = len(pushed)
-        with pytest.raises(stoker.Unauthorized):
-            await asyncio.wait_for(poll, 1)
+    answer, refresh, healed = owner._operations.answer, owner._membership.refresh, asyncio.Event()
+
+    async def be_told(request):
+        if telling == "is refused":
+            raise stoker.Unavailable("not now")
+        if telling == "hangs":
+            await healed.wait()
+        return await answer(request)
+
+    async def read():
+        if reads == "hang":
+            await healed.wait()
+        await refresh()
+
+    owner._operations.answer, owner._membership.refresh = be_told, read
+    await send(other, "kept", op.SetTenant("ended", op.TenantChange(**change)))
+    count = len(pushed)
+    await asyncio.sleep(1)
+    healed.set()
+    with pytest.raises(stoker.Unauthorized):
+        await asyncio.wait_for(poll, 1)
     assert len(pushed) == count > 20
+
+
+@simulated(hosts=1, tenants=OPERATORS)
+async def test_live_text_needs_few_reads_of_the_ledger(c):
+    host, session = c.hosts["host-0"], await c.user.open("team", {"counts": [[400]]})
+    reading = rq.ReadEvents(session.id, None, 0, 30, "", listener=(pushed := []).append)
+    poll = asyncio.create_task(send(host, "ended", reading))
+    await session.send(True)
+    with patch.object(host._authority, "_read", wraps=host._authority._read) as read:
+        await asyncio.sleep(10)
+    poll.cancel()
+    assert len(pushed) > 190 and read.call_count <= 51
 
 
 @pytest.mark.parametrize("ms", range(0, 24, 2))

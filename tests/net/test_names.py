@@ -57,3 +57,22 @@ async def test_the_last_failure_is_raised_if_no_address_connects(monkeypatch):
     resolve(monkeypatch, "127.0.0.2", "127.0.0.1")
     with pytest.raises(ConnectionRefusedError, match=r"127\.0\.0\.1"):
         await names.HostName("two.test").connect(open, print)
+
+
+async def test_a_name_is_looked_up_again_only_after_a_while_or_a_failure(monkeypatch):
+    asked, begin, name = [], names.begin_look_up, names.HostName("localhost")
+    monkeypatch.setattr(names, "begin_look_up", lambda host: asked.append(host) or begin(host))
+    monkeypatch.setattr(names, "FRESH_S", 3600)
+
+    async def refuse(address):
+        raise ConnectionRefusedError
+
+    for _ in range(3):
+        await name.connect(lambda address: asyncio.sleep(0), bool)
+    assert len(asked) == 1
+    with pytest.raises(ConnectionRefusedError):
+        await name.connect(refuse, bool)
+    monkeypatch.setattr(names, "FRESH_S", 0)
+    for _ in range(2):
+        await name.connect(lambda address: asyncio.sleep(0), bool)
+    assert len(asked) == 3

@@ -37,20 +37,17 @@ DELETED = b"event: deleted\nid: %b\ndata: {}\n\n" % DELETED_ID.encode()
 CURSOR_CHARS_MAX = 4000
 """It must fit in a header. The calls that it leaves out start over if the stream is resumed."""
 _PUSHED_MAX = 1000
-_MORE = b":more\n"
-"""Marks a piece that only the `id` of a later one covers."""
+_PIECE, _LAST_PIECE = b"event: tokens\n:more\ndata: ", b"event: tokens\nid: "
+"""How their frames begin. The comment marks a piece that only the `id` of a later one covers."""
 
 _encode = msgspec.json.Encoder().encode
 _DECODERS = {name: msgspec.json.Decoder(kind).decode for name, kind in STREAM_ITEMS.items()}
+_decode_piece = _DECODERS[b"tokens"]
 _NAMES = {kind: name for name, kind in STREAM_ITEMS.items()}
 
 
 def items_of(update: LiveUpdate | None) -> list[StreamItem]:
-    if update is None:
-        return []
-    if len(cursor := update.cursor) > CURSOR_CHARS_MAX:
-        cursor = cursor[:CURSOR_CHARS_MAX].rpartition(",")[0]
-    return [*update.pieces, TextCursor(cursor)]
+    return [] if update is None else [*update.pieces, TextCursor(update.cursor)]
 
 
 def advance(request: ReadEvents, reply: Reply) -> tuple[list[StreamItem], ReadEvents | None]:
@@ -116,19 +113,13 @@ class FrameWriter:
         self._event = b"%d@%b@%r" % (after, self._generation, at)
 
     def encode(self, items: Iterable[StreamItem]) -> bytes:
-        frames: list[bytes] = []
-        piece = b""
+        frames, pieces = list[bytes](), list[Provisional]()
         for item in items:
             if type(item) is Provisional:
-                if piece:
-                    frames.append(b"event: tokens\n%bdata: %b\n\n" % (_MORE, piece))
-                piece = _encode(item)
+                pieces.append(item)
             elif type(item) is TextCursor:
-                self._text = b"@" + item.value.encode()
-                if piece:
-                    id = self._event + self._text
-                    frames.append(b"event: tokens\nid: %b\ndata: %b\n\n" % (id, piece))
-                piece = b""
+                frames.append(self.encode_text(pieces, item.value))
+                pieces.clear()
             else:
                 data, id = on_one_line(_encode(item)), b""  # A line break would end the field.
                 if type(item) is Emitted:
@@ -136,6 +127,17 @@ class FrameWriter:
                     id = b"id: %b%b\n" % (self._event, self._text)
                 frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], id), data, b"\n\n"
         return b"".join(frames) or HEARTBEAT
+
+    def encode_text(self, pieces: list[Provisional], cursor: str) -> bytes:
+        if len(cursor) > CURSOR_CHARS_MAX:
+            cursor = cursor[:CURSOR_CHARS_MAX].rpartition(",")[0]
+        self._text = b"@" + cursor.encode()
+        if not pieces:
+            return b""
+        last = b"%b%b%b\ndata: %b\n\n" % (_LAST_PIECE, self._event, self._text, _encode(pieces[-1]))
+        if len(pieces) == 1:
+            return last
+        return b"".join([b"%b%b\n\n" % (_PIECE, _encode(each)) for each in pieces[:-1]]) + last
 
 
 class EventStreamDecoder:
@@ -147,22 +149,30 @@ class EventStreamDecoder:
         """They wait for their cursor, or a stream that broke now would repeat them."""
 
     def feed(self, chunk: bytes) -> list[StreamItem]:
-        searched = max(len(self._buffer) - 1, 0)
-        self._buffer += chunk
-        end = self._buffer.rfind(b"\n\n", searched)
-        if end < 0:
-            return []
-        frames = bytes(self._buffer[:end]).split(b"\n\n")
-        del self._buffer[: end + 2]
+        if self._buffer or not chunk.endswith(b"\n\n"):
+            searched = max(len(self._buffer) - 1, 0)
+            self._buffer += chunk
+            if (end := self._buffer.rfind(b"\n\n", searched)) < 0:
+                return []
+            chunk = bytes(self._buffer[: end + 2])
+            del self._buffer[: end + 2]
         items: list[StreamItem] = []
-        for frame in frames:
-            fields = dict(line.partition(b": ")[::2] for line in frame.split(b"\n"))
-            if (decode := _DECODERS.get(fields.get(b"event", b""))) is None:
+        for frame in chunk.split(b"\n\n")[:-1]:
+            if frame.startswith(_PIECE):
+                self._pieces.append(_decode_piece(frame[len(_PIECE) :]))
                 continue
-            self._pieces.append(decode(fields[b"data"]))
-            if _MORE[:-1] not in fields:
+            if frame.startswith(_LAST_PIECE):
+                id, _, data = frame.partition(b"\ndata: ")
+                item = _decode_piece(data)
+            else:
+                fields = dict(line.partition(b": ")[::2] for line in frame.split(b"\n"))
+                if (decode := _DECODERS.get(fields.get(b"event", b""))) is None:
+                    continue
+                id, item = fields.get(b"id", b""), decode(fields[b"data"])
+            if self._pieces:
                 items += self._pieces
                 self._pieces.clear()
-                if len(id := fields.get(b"id", b"").split(b"@")) > 3:
-                    items.append(TextCursor(id[3].decode()))
+            items.append(item)
+            if len(parts := id.split(b"@")) > 3:
+                items.append(TextCursor(parts[3].decode()))
         return items

@@ -16,7 +16,6 @@ from stoker.api.streams import (
     STREAM_HEADERS,
     FrameWriter,
     advance,
-    items_of,
 )
 from stoker.errors import NotFound, StokerError
 from stoker.protocol.requests import Events, LiveUpdate, ReadEvents, Reply
@@ -72,12 +71,11 @@ class EventStream:
 
     def _show(self, update: LiveUpdate) -> bool:
         """A reader that is behind is sent nothing. Its cursor stays, so it misses nothing."""
-        if self._is_behind() or self._transport.is_closing():
+        transport = self._transport
+        if transport.get_write_buffer_size() >= FREE_BYTES or transport.is_closing():
             return False
-        frames = self._frames.encode(items_of(update))
-        self._transport.write(
-            b"%x\r\n%b\r\n" % (len(frames), frames) if self._is_chunked else frames
-        )
+        frames = self._frames.encode_text(update.pieces, update.cursor)
+        transport.write(b"%x\r\n%b\r\n" % (len(frames), frames) if self._is_chunked else frames)
         return True
 
     def _is_behind(self) -> bool:

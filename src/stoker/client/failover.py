@@ -189,17 +189,16 @@ class Failover:
         while True:
             host = self._choose(request.session, instead_of=host)
             request = replace(request, after=after, cursor_at=at, tokens_after=text)
+            attempt = self._attempt(host, HEARTBEAT_S, outage)
             try:
                 async with aclosing(host.link.follow(request)) as batches:
                     while True:
-                        self._watch()
-                        attempt = self._attempt(host, HEARTBEAT_S, outage)
                         batch = await host.make(attempt, anext(batches, None))
                         if batch is None:
                             raise Unavailable("it closed the stream")
                         if outage:
                             outage.end()
-                        outage = None
+                            outage, attempt = None, self._attempt(host, HEARTBEAT_S, None)
                         for item in batch:
                             if isinstance(item, TextCursor):
                                 text = item.value
@@ -209,6 +208,8 @@ class Failover:
                             yield item
                             if isinstance(item, Status):
                                 return
+                        self._watch()
+                        attempt.renew()
             except Unavailable as error:
                 outage = await self._back_off(outage, attempt, error)
 

@@ -1,17 +1,19 @@
 """One host as the client sees it: its tries, and whether it has fallen silent.
 
 A long poll looks the same on a healthy host and on a paused one. So each host with requests
-outstanding is probed, once for all of them: 10,000 waiting sessions cost two probes a second.
+outstanding is probed, once for all of them: 10,000 waiting sessions cost two probes a second. The
+clients of one event loop share the answers, so that holds for a client for each user too.
 """
 
 import asyncio
 import weakref
 from collections.abc import Awaitable
 from contextlib import suppress
+from math import inf
 from typing import TypeVar
 
 from stoker.client.errors import Unreachable
-from stoker.client.links import HostLink
+from stoker.client.links import HostLink, HttpLink
 from stoker.client.transfers import TRANSFER, TransferProgress
 from stoker.errors import StokerError
 
@@ -26,6 +28,10 @@ FLOWING_TICKS = 4
 """Bytes that move in this many ticks show a slow link. A paused host's buffer fills sooner."""
 ATTEMPT_S = 30.0
 """A request that a live host has held this long past its own wait is tried again."""
+_OVERDUE_TICKS = 8
+
+_READY_S = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, float]]()
+"""When each URL last told some client's probe that it was ready."""
 
 T = TypeVar("T")
 
@@ -40,7 +46,7 @@ class Attempt:
         self.host = host
         self.wait_s = wait_s
         self.silence_s = silence_s
-        same = weakref.ref(self)  # A stream makes one for each batch, so it must leave no cycle.
+        same = weakref.ref(self)  # It must leave no cycle.
         self.transfer = TransferProgress(lambda: (it := same()) and host.long.setdefault(it))
         self.moved_at = host.ticks
         self.moving_ticks = 0
@@ -56,6 +62,11 @@ class Attempt:
         """A gap between two probes is not silence."""
         ticks = self.host.ticks - self.host.heard_at
         return min(self.idle_s, ticks * TICK_S) if ticks >= SILENT_TICKS else 0.0
+
+    def renew(self) -> None:
+        """For the next batch of a stream. A timer for each would cost more than the batch does, so
+        its host's ticks see to the limit."""
+        self.moved_at, self.timeout = self.host.ticks, asyncio.timeout_at(None)
 
     def cut_at(self, when_s: float) -> None:
         if not self.timeout.expired():
@@ -94,8 +105,10 @@ class KnownHost:
         finally:
             del self.attempts[attempt]
             self.long.pop(attempt, None)
-            with suppress(ValueError):  # The collector closes a coroutine in any context.
+            try:  # noqa: SIM105, for speed
                 TRANSFER.reset(outer)
+            except ValueError:  # The collector closes a coroutine in any context.
+                pass
         self._hear()
         return answer
 
@@ -106,6 +119,10 @@ class KnownHost:
             return
         self.quiet_ticks += 1
         self._watch_transfers()
+        if not self.ticks % _OVERDUE_TICKS:
+            for attempt in self.attempts:
+                if attempt.idle_s >= attempt.wait_s + ATTEMPT_S:
+                    attempt.cut_at(0)
         if self.quiet_ticks >= silent_ticks:
             self.usable, self.lost, self.quiet_ticks = False, True, 0
             self.abandon()
@@ -117,7 +134,10 @@ class KnownHost:
                     attempt.cut_at(0)
         due = self.quiet_ticks >= PROBE_TICKS or not self.usable
         if due and (self.probe is None or self.probe.done()):
-            self.probe = asyncio.create_task(self._probe())
+            if self.usable and _now() - self._ready_s.get(self.link.name, -inf) < TICK_S:
+                self._hear()
+            else:
+                self.probe = asyncio.create_task(self._probe())
 
     def abandon(self) -> None:
         if self.probe is not None:
@@ -143,6 +163,12 @@ class KnownHost:
             self.usable = await self.link.probe()
             self.lost = False
             self._hear()
+            if self.usable and isinstance(self.link, HttpLink):
+                self._ready_s[self.link.name] = _now()
+
+    @property
+    def _ready_s(self) -> dict[str, float]:
+        return _READY_S.setdefault(asyncio.get_running_loop(), {})
 
 
 def _now() -> float:

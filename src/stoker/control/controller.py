@@ -229,7 +229,8 @@ class Controller:
         if (text := step.text) is None:
             text = step.text = LiveText()
         if run.watched:
-            self._show(run, Tokens(run.key, step.attempt, text.end[0], delta, text.end[1]))
+            tokens = Tokens(run.key, step.attempt, text.end[0], delta, text.end[1])
+            self._outbox.append(SendText(self._owners.addresses[run.shard], tokens))
         text.append(delta)
 
     def on_text_withdrawn(self, run: Run) -> None:

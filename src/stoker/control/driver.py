@@ -174,7 +174,8 @@ class EngineDriver:
         on_text = partial(self._on_text, run)
         return replace(
             completion, on_text=on_text, on_progress=partial(on_text, ""),
-            on_reset=partial(self._on_reset, run), is_watched=lambda: run.watched,
+            on_reset=partial(self._on_reset, run), is_watched=partial(getattr, run, "watched"),
+            owner=self._board.owners.addresses[run.shard],
         )  # fmt: skip
 
     def abort(self, run: Run) -> None:
@@ -357,15 +358,16 @@ class EngineDriver:
         return result
 
     def _on_text(self, run: Run, text: Delta) -> None:
-        now, is_first = self._now(), True
+        is_first = True
         if (request := self._requests.get(run.key)) is not None:
-            self._stalls.on_output(request.silence, True, now)
-            is_first = not request.heard
-            request.heard |= bool(text)
-            if text and request.copy is not None:  # If that ended first, it would cut this stream.
+            self._stalls.on_output(request.silence, True, self._now())
+            if text == "":
+                return
+            is_first, request.heard = not request.heard, True
+            if request.copy is not None:  # If that ended first, it would cut this stream.
                 request.copy.cancel()
                 request.copy = None
-        if text:
+        if text != "":
             self._board.controllers[self._name].on_text(run, text)
             if run.watched:
                 (self._flush if is_first else self._flush_soon)()

@@ -36,6 +36,8 @@ class Completion(Struct, frozen=True):
     """This is its first attempt, and its pool has other servers."""
     is_watched: Callable[[], bool] | None = None
     """With this, a stream's pieces may be gathered, and for longer while it says False."""
+    owner: str = ""
+    """The host that its text goes to. The streams of one host are read together."""
 
 
 class ModelServer(Protocol):

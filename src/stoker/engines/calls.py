@@ -192,9 +192,7 @@ class ChatCall(asyncio.Future[Result]):
         feed = pace = None
         if reply:
             feed = partial(self._feed, reply) if adapter.doubts_model else reply.feed_events
-            pace = completion.is_watched and Pace(
-                completion.chat.partition("/")[0], completion.is_watched
-            )
+            pace = completion.is_watched and Pace(completion.owner, completion.is_watched)
         self._exchange = Exchange(self._on_outcome, feed, pace)
         self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)
 

@@ -22,11 +22,12 @@ from xxhash import xxh3_64_intdigest
 
 from stoker.protocol.live import TICK_S
 
-GROUPS = 3
-"""One group of sessions is read at each tick, so a watched stream is read every 60 ms."""
+GROUPS = 6
+"""One group is read at each tick, so a watched stream is read every 60 ms. All the streams of one
+host are in one group, so that each node sends it one message in that time."""
 UNWATCHED_ROUNDS = 8
 """A stream that nobody watches is read once in so many rounds."""
-READS_AT_ONCE = 24
+READS_AT_ONCE = 64
 """In one turn of the loop. A call's start takes several turns, and must not wait a tick in each."""
 GATHERED_BYTES = 48 << 10
 _READ_BYTES = 64 << 10
@@ -35,7 +36,7 @@ _READ_BYTES = 64 << 10
 class Pace(Struct, frozen=True, gc=False):
     """When a stream is read."""
 
-    session: str
+    owner: str
     is_watched: Callable[[], bool]
 
 
@@ -96,7 +97,7 @@ def begin_gulps(stream: Stream, tcp: socket.socket, pace: Pace) -> Callable[[], 
     """Returns what ends them. It must be called before the socket is closed."""
     loop = asyncio.get_running_loop()
     gulps = _OF_LOOP.get(loop) or _OF_LOOP.setdefault(loop, _Gulps())
-    group = gulps.groups[xxh3_64_intdigest(pace.session.encode()) % GROUPS]
+    group = gulps.groups[xxh3_64_intdigest(pace.owner.encode()) % GROUPS]
     with suppress(OSError):  # It may be closed already.
         tcp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, GATHERED_BYTES)
         group[stream] = tcp.fileno(), pace.is_watched

@@ -120,7 +120,7 @@ class Host:
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
         self.cells = Cells(ctx, self._membership, peers, self._ownership, self._forwarder)
-        self._authority = Authority(ctx.tenants, self._membership, peers.monitor, self.cells)
+        self._authority = Authority(ctx, self._membership, peers.monitor, self.cells)
         ctx.tenants.catch_up = self._authority.catch_up
         rt.state.new_sessions_version = lambda: self._presence.newest_common_program().version
         self._operations = Operations(ctx, rt, self._membership, peers, self.cells, self._forwarder)
@@ -133,7 +133,7 @@ class Host:
             self._operations.budgets,
             self._operations.biller,
         )
-        self._live = LivePusher(ctx, rt, self._authority.catch_up)
+        self._live = LivePusher(ctx, rt, self._authority.hold_lease)
         managers = self._owned_shards.managers
         borrower = Borrower(ctx, rt, managers, self.ask, self._open_ledger, self._spawn)
         self._files = FileService(ctx, rt, borrower)

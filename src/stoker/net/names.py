@@ -13,6 +13,8 @@ from typing import Any, TypeVar
 
 PATIENCE_S = 1.0
 """How long a look-up is waited for while an earlier answer is known."""
+FRESH_S = 5.0
+"""How long an answer is used without asking again, while connections to it succeed."""
 HEAD_START_S = 0.25
 """How long one address has to connect before the next is tried beside it, as RFC 8305 advises."""
 _NO_ADDRESS = (socket.EAI_NONAME, socket.EAI_NODATA)
@@ -52,13 +54,33 @@ class HostName:
         self._asked_s = 0.0
         self._best = ""
         """The address that connected last."""
+        self._fresh: list[str] = []
+        self._fresh_until_s = 0.0
 
     async def connect(
         self, open: Callable[[str], Coroutine[Any, Any, T]], close: Callable[[T], object]
     ) -> T:
         """Return the first connection that `open` makes to any of the addresses, and `close` any
         other. An address that drops packets would otherwise use up the caller's whole timeout."""
-        untried = sorted(await self.addresses(), key=lambda address: address != self._best)
+        if (now := time.monotonic()) >= self._fresh_until_s:
+            self._fresh, until_s = await self.addresses(), now + FRESH_S
+        else:
+            until_s = self._fresh_until_s
+        try:
+            connection = await self._race(self._fresh, open, close)
+        except BaseException:
+            self._fresh_until_s = 0.0
+            raise
+        self._fresh_until_s = until_s
+        return connection
+
+    async def _race(
+        self,
+        addresses: list[str],
+        open: Callable[[str], Coroutine[Any, Any, T]],
+        close: Callable[[T], object],
+    ) -> T:
+        untried = sorted(addresses, key=lambda address: address != self._best)
         if len(untried) == 1:
             return await open(untried[0])
         trying: dict[asyncio.Task[T], str] = {}

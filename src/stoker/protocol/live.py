@@ -6,6 +6,7 @@ however it was cut into pieces. See journal/live-text.md.
 """
 
 from bisect import bisect_right
+from functools import reduce
 from itertools import groupby
 from typing import Any
 from zlib import crc32
@@ -24,24 +25,27 @@ Position = tuple[int, int]
 """An offset in characters, and the checksum of all that comes before it."""
 START: Position = 0, 0
 
-TICK_S = 0.02
-"""Controllers read streams at the multiples of this on the wall clock, and owners push half a tick
+TICK_S = 0.01
+"""Controllers read streams at the multiples of this on the wall clock, and owners push a little
 later. So a session's calls share one write to each viewer. Clocks that disagree cost a tick."""
 TEXT_CHARS_MAX = 1_000_000
 """Past this, the older half of a call's text is forgotten."""
 _PIECES_MAX = 1024
+_REASONING_MASK, _TOOL_MASK = 0x5BD1E995, 0x9E3779B9
 
 
 def after(position: Position, delta: Delta) -> Position:
-    """Each kind has its own encoding, so the same words as reasoning have another checksum."""
+    """Each kind has its own mask, so the same words as reasoning have another checksum."""
     offset, digest = position
     if isinstance(delta, str):
-        data = delta.encode()
-    elif isinstance(delta, Reasoning):
-        data = delta.text.encode("utf-16-le")
+        return offset + len(delta), crc32(delta.encode(), digest)
+    if type(delta) is ToolDelta:
+        text = delta.name + delta.arguments
+        data, mask = (delta.id + text).encode(), _TOOL_MASK
     else:
-        data = f"{delta.id}{delta.name}{delta.arguments}".encode("utf-16-be")
-    return offset + len(delta), crc32(data, digest)
+        assert type(delta) is Reasoning
+        data, mask = (text := delta.text).encode(), _REASONING_MASK
+    return offset + len(text), crc32(data, digest ^ mask) ^ mask
 
 
 def joined(deltas: list[Delta]) -> list[Delta]:
@@ -75,19 +79,21 @@ class LiveText:
         return self._positions[0]
 
     def append(self, delta: Delta) -> None:
-        if not delta:
+        if (end := after(self.end, delta))[0] == self.end[0]:
             return
-        self.end = after(self.end, delta)
+        self.end = end
         self._pieces.append(delta)
-        self._positions.append(self.end)
-        if self.end[0] - self._positions[0][0] > self._chars_max:
-            self._forget_before(self.end[0] - self._chars_max // 2)
+        self._positions.append(end)
+        if end[0] > self._chars_max and end[0] - self.start[0] > self._chars_max:
+            self._forget_before(end[0] - self._chars_max // 2)
         elif len(self._pieces) > self._pieces_max:
             self._become(self.start, joined(self._pieces))
 
     def read(self, position: Position) -> tuple[Position, list[Delta]]:
         """What follows `position`, and where that begins. If the reader has no start of this text,
         or one that has been forgotten, that is all of it."""
+        if self._pieces and position == self._positions[-2]:
+            return position, self._pieces[-1:]
         if (rest := self._rest(position)) is None:
             position, rest = self.start, self._pieces[:]
         return position, joined(rest)
@@ -104,7 +110,8 @@ class LiveText:
 
     def complete(self, message: dict[str, Any]) -> None:
         """Make it say what the committed reply does. If it is a start of that, it only grows."""
-        whole = deltas_of(message)
+        if reduce(after, whole := deltas_of(message), START) == self.end:
+            return
         rest = _missing(self._pieces, whole) if self.start == START else None
         if rest is not None:
             for delta in rest:

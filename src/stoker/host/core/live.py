@@ -156,7 +156,9 @@ class LiveTexts:
             return
         position, delta, text = (tokens.offset, tokens.digest), tokens.text, call.text
         is_other = call.attempt != tokens.attempt or delta == ""
-        if text is None or is_other or not text.merge(position, delta or ""):
+        if text is not None and position == text.end and delta is not None and not is_other:
+            text.append(delta)
+        elif text is None or is_other or not text.merge(position, delta or ""):
             if position != START and not tokens.is_oldest:
                 if call not in self._asked_s:
                     self._ask(call)

@@ -1,7 +1,7 @@
 """Answers operators' requests, and does the background work behind them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import UTC, date, datetime
 from functools import partial
@@ -21,13 +21,15 @@ from stoker.host.operations.totals import Adder, read_totals, summed
 from stoker.host.operations.usage_copies import UsageCopies
 from stoker.host.runtime import Runtime
 from stoker.host.serving.forwarding import Forwarder
+from stoker.limits import RIGHTS_LEASE_S
 from stoker.membership import Membership
 from stoker.protocol import operations as op
 from stoker.protocol.requests import CALLER_WAITS, CREDENTIAL, Question
 
 ROUND_S, COUNTERS_S = 1.0, 10.0
 CATCH_UP_S = 1.0
-"""A host that takes longer learns of a change with its next heartbeat."""
+"""A host that takes longer learns of a change with its next heartbeat. This must be over twice
+`RIGHTS_LEASE_S`."""
 
 
 @contextmanager
@@ -97,9 +99,8 @@ class Operations:
             for_cell = request.whole_cell and self._cells.others()
             asking = (self._forwarder.ask(it, replace(request, whole_cell=False)) for it in hosts)
             copying = [self._copies.renew(request.tenant)] if for_cell else []
-            await asyncio.gather(
-                self._membership.refresh(), *asking, *copying, return_exceptions=True
-            )
+            telling = self._membership.refresh(), *asking, *copying
+            await _outwait_failures(await asyncio.gather(*telling, return_exceptions=True))
             return op.TenantList([])
         assert isinstance(request, op.Operation)
         if isinstance(request, op.ReadUsage):
@@ -132,7 +133,9 @@ class Operations:
             if isinstance(request, op.OfTenants):
                 catch_up = op.CatchUp(True, self._tenants.settings_of(request.name), request.name)
             async with asyncio.timeout(CATCH_UP_S):
-                await asyncio.gather(self.answer(catch_up), self._cells.ask_all(catch_up))
+                _, told = await asyncio.gather(self.answer(catch_up), self._cells.ask_all(catch_up))
+                if not missed:
+                    await _outwait_failures(told.values())
         if missed and isinstance(request, op.OfTenants):
             raise Unavailable(f"the change is stored, and cell {missed[0]} gets it when it answers")
         return reply
@@ -236,3 +239,9 @@ class Operations:
                 pass
             except Exception:  # Each round starts afresh from what the ledger holds.
                 self._ctx.errors.report(work.__qualname__, "it tries that work again")
+
+
+async def _outwait_failures(outcomes: Iterable[object]) -> None:
+    """A host that has not heard of a change may push live text until its lease runs out."""
+    if any(isinstance(each, BaseException) for each in outcomes):
+        await asyncio.sleep(2 * RIGHTS_LEASE_S)

@@ -2,13 +2,15 @@
 
 import asyncio
 from dataclasses import dataclass, field
+from math import inf
 
+from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.heartbeat import HeartbeatMonitor
+from stoker.limits import RIGHTS_LEASE_S
 from stoker.membership import Membership
 from stoker.protocol.requests import CREDENTIAL
-from stoker.settings import Tenants
 
 
 @dataclass(slots=True)
@@ -21,9 +23,13 @@ class Authority:
     """All the requests that arrive during one read of the ledger share the next."""
 
     def __init__(
-        self, tenants: Tenants, membership: Membership, monitor: HeartbeatMonitor, cells: Cells
+        self, ctx: NodeContext, membership: Membership, monitor: HeartbeatMonitor, cells: Cells
     ) -> None:
-        self._tenants = tenants
+        self._tenants, self._wall = ctx.tenants, ctx.wall
+        self._now = asyncio.get_running_loop().time
+        self._asked_s = self._asked_at = -inf
+        """When the last read that succeeded began, by two clocks. One stops while a VM sleeps."""
+        self._is_reading = False
         self._membership = membership
         self._monitor = monitor
         self._cells = cells
@@ -37,6 +43,17 @@ class Authority:
         if (credential := CREDENTIAL.get()) is not None:
             await self.catch_up()
             self._tenants.verify(credential)
+
+    async def hold_lease(self) -> None:
+        """Learn of every change to a tenant whose request has returned, or raise `Unavailable`.
+
+        Such a request tells each host, and outwaits this lease if one does not answer. So live text
+        needs a few reads a second, and seldom waits for one. See journal/cheap-tokens.md."""
+        age_s = max(self._now() - self._asked_s, abs(self._wall() - self._asked_at))
+        if age_s >= RIGHTS_LEASE_S:
+            await self.catch_up()
+        elif age_s >= RIGHTS_LEASE_S / 2 and not self._is_reading:
+            self._wanted.set()
 
     async def catch_up(self) -> None:
         """Learn of every change to a tenant that is stored by now, or raise `Unavailable`."""
@@ -55,11 +72,13 @@ class Authority:
                 await self._wanted.wait()
                 self._wanted.clear()
                 read, self._next = self._next, _SharedRead()
+                asked, self._is_reading = (self._now(), self._wall()), True
                 try:
                     await self._read()
-                    read.trouble = ""
+                    read.trouble, (self._asked_s, self._asked_at) = "", asked
                 except Unavailable:
                     read.trouble = self._monitor.trouble
+                self._is_reading = False
                 read.over.set()
         finally:
             read.over.set()

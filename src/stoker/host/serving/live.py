@@ -7,7 +7,7 @@ so an owner remembers nothing of a viewer between polls. See journal/live-text.m
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import count, islice, takewhile
 
@@ -30,9 +30,11 @@ from stoker.protocol.outcomes import OK
 PUSHED_CHARS_MAX = 16_000
 """More text goes in the poll's reply, for which the viewer's host makes room first."""
 UPDATE_CHARS_MAX = 4 * MIB
+_PUSH_S = 0.7 * TICK_S
+"""By this far into a tick, the text that controllers read at its start has come."""
 _EARLY_S = 0.001
 """A timer may ring this early, and must not then be set for the same tick."""
-VIEWERS_AT_ONCE = 128
+VIEWERS_AT_ONCE = 64
 """Of one session, in one push. With more, each gets its text less often, in larger pieces."""
 
 
@@ -75,12 +77,15 @@ class Follower:
                 room -= self._add(call := unseen.pop(), pieces)
                 self.positions.pop(call.future, None)
                 self.since = call.number
+        positions = self.positions
         for call in audience.calls.values():
-            if room > 0:
+            if call.text is not None and call.text.end != positions.get(call.future) and room > 0:
                 room -= self._add(call, pieces)
-        places = [f",{future}:{at[0]}:{at[1]:x}" for future, at in self.positions.items()]
-        base, self.cursor = self.cursor, f"{self.since:x}{''.join(places)}"
-        return rq.LiveUpdate(base, self.cursor, pieces, UPDATE_CHARS_MAX - room)
+        base, cursor = self.cursor, f"{self.since:x}"
+        for future, (offset, digest) in positions.items():
+            cursor += f",{future}:{offset}:{digest:x}"
+        self.cursor = cursor
+        return rq.LiveUpdate(base, cursor, pieces, UPDATE_CHARS_MAX - room)
 
     def _add(self, call: LiveCall, pieces: list[rq.Provisional]) -> int:
         """Returns how many characters it has added."""
@@ -88,25 +93,27 @@ class Follower:
         had = self.positions.get(future, START)
         if agents and had is START and call.agent not in agents and call.label not in agents:
             return 0
-        if (text := call.current_text()) is None or had == text.end:
+        if (text := call.current_text() if call.reply else call.text) is None or had == text.end:
             return 0
         (offset, _), deltas = position, _ = text.read(had)
         if position != had and had != START and (not deltas or 0 < offset <= had[0]):
             pieces.append(rq.Provisional(future, 0, "", label=call.label, tool=call.tool))
-        for delta in deltas:
+        for delta in deltas[:-1]:
             pieces.append(rq.Provisional.of(future, offset, delta, call.label, call.tool))
             offset += len(delta)
+        if deltas:
+            pieces.append(rq.Provisional.of(future, offset, deltas[-1], call.label, call.tool))
         self.positions[future] = text.end
-        return offset - position[0]
+        return text.end[0] - position[0]
 
 
 class LivePusher:
     def __init__(
-        self, ctx: NodeContext, runtime: Runtime, catch_up: Callable[[], Awaitable[None]]
+        self, ctx: NodeContext, runtime: Runtime, hold_lease: Callable[[], Awaitable[None]]
     ) -> None:
         self._endpoint, self._tenants, self._wall = ctx.endpoint, ctx.tenants, ctx.wall
         self._rt, self._live = runtime, runtime.live
-        self._catch_up = catch_up
+        self._hold_lease = hold_lease
         self._listeners: dict[int, Callable[[rq.LiveUpdate], None]] = {}
         """Those of the viewers whose connections this host holds."""
         self._serials = count(xxh3_64_intdigest(ctx.incarnation.encode()) >> 16)
@@ -171,10 +178,16 @@ class LivePusher:
         """The calls that the viewer has a start of, and that ended elsewhere or long ago."""
         audience, shard = follower.audience, follower.shard
         assert audience is not None
-        if not (unknown := follower.positions.keys() - audience.calls.keys()):
+        if follower.positions.keys() <= audience.calls.keys():
+            return []
+        unknown = follower.positions.keys() - audience.calls.keys()
+        for call in reversed(audience.ended):
+            if call.number <= follower.since:
+                break
+            unknown.discard(call.future)
+        if not unknown:
             return []
         session = shard.sessions.get(follower.id)
-        unknown -= {call.future for call in audience.ended if call.number > follower.since}
         under_way = self._rt.state.steps
         over = [future for future in sorted(unknown) if f"{audience.uid}/{future}" not in under_way]
         calls = [_from_journal(session, future, audience.inherited) for future in over]
@@ -186,9 +199,7 @@ class LivePusher:
         while True:
             await stirred.wait()
             with suppress(TimeoutError):
-                async with asyncio.timeout(
-                    (TICK_S / 2 - self._wall() - _EARLY_S) % TICK_S + _EARLY_S
-                ):
+                async with asyncio.timeout((_PUSH_S - self._wall() - _EARLY_S) % TICK_S + _EARLY_S):
                     await hurried.wait()
             stirred.clear()
             hurried.clear()
@@ -203,8 +214,9 @@ class LivePusher:
         for audience in owed | stirred if owed else stirred:
             if not (waiting := self._followers.get(audience)):
                 continue
-            followers = [*islice(waiting, VIEWERS_AT_ONCE)]
+            followers: Iterable[Follower] = waiting
             if len(waiting) > VIEWERS_AT_ONCE:
+                followers = [*islice(waiting, VIEWERS_AT_ONCE)]
                 due = len(waiting) if audience in stirred else owed[audience]
                 if due > VIEWERS_AT_ONCE:
                     self._owed[audience] = due - VIEWERS_AT_ONCE
@@ -227,11 +239,11 @@ class LivePusher:
         return update
 
     async def _push(self, updates: list[tuple[Follower, rq.LiveUpdate]]) -> None:
-        """As for any read, a token's rights are confirmed after the text exists. A viewer whose
-        push is left out sees a gap, and its own next request is refused."""
+        """A token's rights are checked after the text exists. A viewer whose push is left out sees
+        a gap, and its own next request is refused."""
         try:
             if any(follower.credential for follower, _ in updates):
-                await self._catch_up()
+                await self._hold_lease()
         except Unavailable:
             return
         batches = defaultdict[str, list[tuple[int, rq.LiveUpdate]]](list)
