@@ -12,10 +12,11 @@ from stoker.engines.plain import read_run
 from stoker.protocol.deltas import Delta
 
 try:
-    from stoker.engines._repeats import scan as scan
+    from stoker.engines import _repeats
 except ImportError:
     FORM_TRIES = 0
 else:
+    scan = _repeats.scan
     FORM_TRIES = 8
     """After so many events in a row that repeat none, a stream's are no longer compared."""
 
