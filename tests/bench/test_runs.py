@@ -60,6 +60,21 @@ def test_smoke_gives_the_same_answers_under_every_policy(tmp_path, etcd):
     assert left == []
 
 
+def assert_faults_reach_one_machine(plan, data, server, machine):
+    def do(*words):
+        command = [*STOKER, "remote-bench", "fault", plan, *words, "--data", data]
+        return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+
+    def pids():
+        return {child.cmdline()[-1]: child.pid for child in psutil.Process(server.pid).children()}
+
+    nodes = {name for name in read_run_spec(plan).machines[machine] if "standins" not in name}
+    assert set(do("starve", "--for=0.3")["victims"]) == nodes
+    before, deployed = pids(), do("deploy")["victims"]
+    assert set(deployed) == {name for name in nodes if "global" not in name} != set()
+    assert {name for name, pid in pids().items() if pid != before[name]} == set(deployed)
+
+
 @pytest.mark.parametrize("placed", [False, True], ids=["users_at_the_driver", "users_on_machines"])
 def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etcd, placed):
     rng = Random(os.getpid())
@@ -91,6 +106,8 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
     try:
         subprocess.run([*remote, "drive", plan, "--out", out], check=True)
         assert assert_clean(out)["cost"]["by_role"]["ledger"]["cores"] > 0
+        if not placed:
+            assert_faults_reach_one_machine(plan, tmp_path / second, servers[1], second)
         course = msgspec.json.decode((out / "course.json").read_bytes(), type=Course)
         faults = [{"do": "power", "began_at": course.epoch_at + 1, "ended_at": course.epoch_at + 2}]
         (tmp_path / "faults.json").write_text(json.dumps(faults))
@@ -101,6 +118,8 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
         for server in servers:
             server.wait(60)
     assert again["faults"][0]["short_steps"]["count"] > 0
+    assert course.absences.keys() >= {"ledger-0-0", "ledger-0-1", "ledger-0-2"}
+    assert course.machine_samples.keys() >= {first, second}
     copies = list(tmp_path.glob("r*/copies")) if placed else [out / "records"]
     assert {path.parent.name for folder in copies for path in folder.glob("*/*.visits*")} == (
         {second, third} if placed else {"driver"}

@@ -129,7 +129,11 @@ class Course(Struct, kw_only=True):
     records_lost_at: list[float] = []
     """When machines were last heard from, whose later records are gone."""
     struck: list[Struck] = []
+    absences: dict[str, list[tuple[float, float | None]]] = {}
+    """On many machines: from when each ledger member was not sound, and until when."""
     samples: list[Sample] = []
+    machine_samples: dict[str, list[Sample]] = {}
+    """On many machines: each one's own, a few seconds apart, with no counters of processes."""
     errors: list[str] = []
     """What failed in sessions."""
     invalid: list[str] = []

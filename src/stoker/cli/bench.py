@@ -414,6 +414,28 @@ def drive(folder: Path, out: Path) -> None:
 
 
 @remote.command()
+@click.argument("folder", type=FOLDER)
+@click.argument("do", type=click.Choice(["deploy", "starve"]))
+@click.option("--data", type=FOLDER, required=True, help="As it was given to `serve`.")
+@click.option("--for", "for_s", type=POSITIVE, default=60.0, help="How many seconds to starve.")
+def fault(folder: Path, do: str, data: Path, for_s: float) -> None:
+    """Restart or starve this machine's part of the plan in FOLDER.
+
+    Prints the fault when it is over, as an entry for `report --faults`.
+    """
+    import msgspec
+    import uvloop
+
+    from stoker.bench.remote import faults
+    from stoker.bench.remote.run_spec import read_run_spec
+
+    _stop_on_sigterm()
+    run_spec, data = read_run_spec(folder), data.resolve()
+    doing = faults.deploy(run_spec, data) if do == "deploy" else faults.starve(data, for_s)
+    click.echo(msgspec.json.encode(uvloop.run(doing)))
+
+
+@remote.command()
 @click.argument("out", type=FOLDER)
 @click.option("--faults", type=FILE, help="A JSON list of the faults that were made meanwhile.")
 @click.option(

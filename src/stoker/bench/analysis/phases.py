@@ -1,5 +1,7 @@
 """Where a run's time went: the report's `time`."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from stoker.bench.analysis.evidence import Array
@@ -13,7 +15,7 @@ from stoker.bench.analysis.figures import (
     within,
 )
 from stoker.bench.analysis.findings import RunFindings
-from stoker.bench.runs import Course
+from stoker.bench.runs import Course, Sample
 from stoker.bench.staging.usage import CPU_STATES
 
 _POINTS = "p50", "p90", "p99", "max"
@@ -47,6 +49,7 @@ def where_time_goes(course: Course, findings: RunFindings) -> Figures:
         "steps_spent": _shares(_parts(steps) | {"warm_service": steps["warm_s"]}),
         "slowest_short_steps_lost": _shares(_parts(slowest)),
         **_processes(course),
+        **({"machines": _machines(course)} if course.machine_samples else {}),
     }
 
 
@@ -70,24 +73,55 @@ def _shares(parts: dict[str, Array]) -> Figures:
     return {name: round(each / (sum(sums.values()) or 1), 4) for name, each in sums.items()}
 
 
-def _processes(course: Course) -> Figures:
-    """From the samples nearest to the window's ends. The machine's figures count all its users."""
-    if not course.samples:
-        return {}
-    first, last = (
-        min(course.samples, key=lambda sample, at=at: abs(sample.at - at))  # type: ignore[misc]
-        for at in course.window
-    )
-    if last.at == first.at or not first.counters:
-        return {}
+def _at_window(course: Course, samples: Sequence[Sample]) -> tuple[Sample, Sample]:
+    """Those nearest to the window's ends."""
+    times = np.array([sample.at for sample in samples])
+    first, last = (samples[np.abs(times - at).argmin()] for at in course.window)
+    return first, last
+
+
+def _rates(first: Sample, last: Sample) -> dict[str, dict[str, float]]:
     rates: dict[str, dict[str, float]] = {}
     for name, value in last.counters.items():
         role, _, what = name.partition(" ")
         rate = (value - first.counters.get(name, 0.0)) / (last.at - first.at)
         rates.setdefault(role, {})[what] = rate
+    return rates
+
+
+def _machine(rates: dict[str, float]) -> Figures:
+    cores = sum(rates[f"{state}_s"] for state in CPU_STATES)
+    return {
+        "cores": round(cores),
+        **{state: round(rates[f"{state}_s"] / (cores or 1), 4) for state in CPU_STATES},
+        "sent_mb_per_s": rounded(rates["sent_bytes"] / 1e6),
+        "disk_mb_per_s": rounded(rates["disk_bytes"] / 1e6),
+    }
+
+
+def _machines(course: Course) -> Figures:
+    found = {}
+    for name, samples in course.machine_samples.items():
+        first, last = _at_window(course, samples)
+        if last.at > first.at and first.counters:
+            found[name] = _machine(_rates(first, last)["machine"]) | {
+                "cores_by_role": {
+                    role: rounded((cpu_s - first.cpu_s.get(role, 0.0)) / (last.at - first.at))
+                    for role, cpu_s in sorted(last.cpu_s.items())
+                }
+            }
+    return found
+
+
+def _processes(course: Course) -> Figures:
+    """The machine's figures count all its users."""
+    if not course.samples:
+        return {}
+    first, last = _at_window(course, course.samples)
+    if last.at == first.at or not first.counters:
+        return {}
+    rates, roles = _rates(first, last), {}
     machine = rates.pop("machine")
-    cores = sum(machine[f"{state}_s"] for state in CPU_STATES)
-    roles = {}
     for role, own in sorted(rates.items()):
         system, runnable = own.pop("system_s"), own.pop("runnable_s")
         roles[role] = {
@@ -96,12 +130,4 @@ def _processes(course: Course) -> Figures:
             "kernel_cores": rounded(system),
             "waiting_for_a_core": rounded(runnable),
         }
-    return {
-        "machine": {
-            "cores": round(cores),
-            **{state: round(machine[f"{state}_s"] / (cores or 1), 4) for state in CPU_STATES},
-            "sent_mb_per_s": rounded(machine["sent_bytes"] / 1e6),
-            "disk_mb_per_s": rounded(machine["disk_bytes"] / 1e6),
-        },
-        "roles": roles,
-    }
+    return {"machine": _machine(machine), "roles": roles}

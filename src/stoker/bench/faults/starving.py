@@ -8,14 +8,18 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-
-from stoker.cluster.machine.processes import ChildProcess
+from typing import Protocol
 
 SHARE = 0.1
 _USUAL_OVER_S = 5
 _LOOK_S = 0.004
 _FIND_EVERY_S = 1.0
 _CREDIT_MAX_S = 0.005
+
+
+class ProcessTree(Protocol):
+    def pids(self) -> list[int]: ...
+    def signal(self, number: int) -> None: ...
 
 
 def _cpu_s(pids: Sequence[int]) -> dict[int, float]:
@@ -37,22 +41,22 @@ class UsualCpu:
     def __init__(self) -> None:
         self._readings: deque[tuple[float, dict[str, dict[int, float]]]] = deque(maxlen=2)
 
-    def read(self, children: Mapping[str, ChildProcess]) -> None:
+    def read(self, children: Mapping[str, ProcessTree]) -> None:
         reading = {name: _cpu_s(child.pids()) for name, child in children.items()}
         self._readings.append((time.monotonic(), reading))
 
-    async def watch(self, children: Callable[[], Mapping[str, ChildProcess]]) -> None:
+    async def watch(self, children: Callable[[], Mapping[str, ProcessTree]]) -> None:
         while True:
             await asyncio.sleep(_USUAL_OVER_S)
             await asyncio.to_thread(self.read, children())
 
-    def cores(self, name: str, child: ChildProcess) -> float:
+    def cores(self, name: str, child: ProcessTree) -> float:
         then, reading = self._readings[0]
         return _used_s(reading.get(name, {}), _cpu_s(child.pids())) / (time.monotonic() - then)
 
 
 @contextmanager
-def starving(child: ChildProcess, cores: float, paused: Callable[[], int]) -> Iterator[None]:
+def starving(child: ProcessTree, cores: float, paused: Callable[[], int]) -> Iterator[None]:
     """Stop them whenever they have had more than `cores`. While `paused`, they stay stopped."""
     over = threading.Event()
 

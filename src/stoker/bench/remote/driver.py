@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import io
 import time
-from collections import Counter
-from collections.abc import Sequence
 from pathlib import Path
 from statistics import median
 
@@ -18,10 +16,11 @@ from stoker.bench.analysis.findings import RunFindings, find, merge
 from stoker.bench.analysis.report import write_report
 from stoker.bench.kit import instance_index
 from stoker.bench.records import WORK
-from stoker.bench.remote.checking import PULL_S, Checker, RecordCollector, connect, decode_findings
+from stoker.bench.remote.checking import PULL_S, Checker, connect, decode_findings
 from stoker.bench.remote.relay import placed_generators, relayed
 from stoker.bench.remote.run_spec import RunSpec
-from stoker.bench.runs import Course, Sample, Struck
+from stoker.bench.remote.watching import keep_sampling, recovered_at, watch_members
+from stoker.bench.runs import Course, Struck
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.usage import Scraper
 from stoker.bench.users.generator import Generator, LoadGenerators, generating
@@ -66,6 +65,8 @@ def report_again(out: Path, faults: Path | None, run_spec: RunSpec | None = None
                 f"{faults}: a fault began at {fault.began_at:.0f}, but the run went from "
                 f"{course.epoch_at:.0f} to {course.ended_at:.0f}. Give Unix time in seconds"
             )
+    for fault in course.struck:
+        fault.recovered_at = fault.recovered_at or recovered_at(course, fault)
     if run_spec and run_spec.checkers:
         return write_report(course, uvloop.run(_gather_findings(run_spec, course)), out)
     if not (out / "records").exists():
@@ -86,7 +87,7 @@ async def _gather_findings(run_spec: RunSpec, course: Course) -> RunFindings:
                 f"{machine} did not check its records, so run `report`: {error}"
             ) from None
 
-    body = msgspec.json.encode(msgspec.structs.replace(course, samples=[]))
+    body = msgspec.json.encode(msgspec.structs.replace(course, samples=[], machine_samples={}))
     async with connect(run_spec) as http:
         return merge(await asyncio.gather(*map(ask, run_spec.checkers)))
 
@@ -110,9 +111,10 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
             asyncio.TaskGroup() as group,
         ):
             group.create_task(checker.collect())
-            tasks = [group.create_task(_keep_sampling(collectors, course.samples))]
-            tasks.append(group.create_task(scraper.run()))
             await generators.begin(course)
+            watchers = [keep_sampling(checker.collectors, course), scraper.run()]
+            watchers += [watch_members(config, each, course, say) for each in config.ledgers]
+            tasks = [group.create_task(watcher) for watcher in watchers]
             say(f"second 0 is at the Unix time {course.epoch_at:.3f}")
             await Conductor(course, time.time, generators.progress, say).conduct()
             course.extras |= await scraper.figures()
@@ -171,21 +173,4 @@ async def _wait_ready(http: aiohttp.ClientSession, urls: dict[str, str]) -> None
             async with http.head(f"{waiting[name]}/ready"):
                 del waiting[name]
                 continue
-        await asyncio.sleep(PULL_S)
-
-
-async def _keep_sampling(collectors: Sequence[RecordCollector], samples: list[Sample]) -> None:
-    while True:
-        cpu_s, memory_mb, anon_mb, counters = (Counter[str]() for _ in range(4))
-        for number, starts in enumerate(list(each.samples.values()) for each in collectors):
-            for sample in starts:
-                cpu_s.update(sample.cpu_s)
-                for name, value in sample.counters.items():  # Machines may use one process id.
-                    counters.update({f"{name}.{number}" if name[-1].isdigit() else name: value})
-            for sample in starts[-1:]:
-                memory_mb.update(sample.memory_mb)
-                anon_mb.update(sample.anon_mb)
-        samples.append(
-            Sample(time.time(), dict(cpu_s), dict(memory_mb), dict(anon_mb), dict(counters))
-        )
         await asyncio.sleep(PULL_S)
