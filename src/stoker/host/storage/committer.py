@@ -90,8 +90,6 @@ class Committer:
         """When the last round began."""
 
     def wake(self, log: ShardLog) -> None:
-        if log in self._in_frames:
-            return
         self._waiting[log] = None
         if self._idle:
             self._idle = False
@@ -121,19 +119,26 @@ class Committer:
                 await asyncio.sleep(0)  # What the last commit has set going comes first.
             if self._error:
                 raise self._error
+            for log in self._in_frames:  # The end of its frame wakes it again.
+                self._waiting.pop(log, None)
             batches, behind = self._next_batches()
-            if not batches[0]:
-                continue
-            self._round_s = loop.time()
-            if self._writer:
-                batches = self._start_frame(self._writer, batches)
-            if len(batches) > 1:
+            if self._writer and batches[0]:
+                await self._send_with_frame(self._writer, batches)
+            elif len(batches) > 1:
                 await asyncio.gather(*map(self._send, batches))
-            elif batches:
+            elif batches[0]:
                 await self._send(batches[0])
-            if len(self._framings) >= FRAMES_AT_ONCE:
-                await asyncio.wait(self._framings, return_when=asyncio.FIRST_COMPLETED)
+            else:
+                continue
             behind = behind or loop.time() > self._next_tick_s
+
+    async def _send_with_frame(self, writer: FrameWriter, batches: list[Batch]) -> None:
+        """Return once the next round may begin."""
+        self._round_s = self._loop.time()
+        if as_keys := self._start_frame(writer, batches):
+            await asyncio.gather(*map(self._send, as_keys))
+        if len(self._framings) >= FRAMES_AT_ONCE:
+            await asyncio.wait(self._framings, return_when=asyncio.FIRST_COMPLETED)
 
     def _start_frame(self, writer: FrameWriter, batches: list[Batch]) -> list[Batch]:
         """Returns the commits that cannot go with the round's frame. They go beside it, as keys."""
