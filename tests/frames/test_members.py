@@ -16,6 +16,7 @@ from stoker.frames.journal import Journal, on_the_loop
 from stoker.frames.messages import FramesUnavailable
 from stoker.frames.runs import ENDLESS
 from stoker.frames.segments import DiskSegments
+from stoker.frames.server import LAGGING_TIPS_PER_S
 from stoker.host.storage.merging import read_whole
 from stoker.host.storage.records import log_key, log_prefix, log_seq
 from stoker.host.storage.sources import ShardSources
@@ -186,3 +187,35 @@ def test_a_cut_leaves_only_what_is_sure_to_be_before_the_lost_frame(lost, left):
         return [log_seq(key) for key, _ in found]
 
     assert sim.run(main()) == left
+
+
+async def test_an_heir_reads_only_its_own_pieces_and_damage_to_another_does_not_stop_it(tmp_path):
+    pieces = [ShardPiece(shard, 7, b"%d" % shard * 1000) for shard in range(3)]
+    data = [codec.encode(Frame(LOG, Birth(b"", 2), n, pieces)) for n in (1, 2, 3)]
+    DiskSegments(tmp_path).append(1, b"".join(data))
+    journal = Journal(DiskSegments(tmp_path), on_the_loop, on_the_loop)
+    await journal.load()
+    (path,) = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes()[:-1] + b"!")
+
+    places = journal.index.pieces(LOG, [(1, 3)], {1: 2})
+    assert [at.number for at in places] == [3, 2] and sum(at.size for at in places) < 2100
+    assert [*(await journal.read_pieces(LOG, places)).values()] == [pieces[1]] * 2
+    found = await journal.read_pieces(LOG, journal.index.pieces(LOG, [(1, 3)], {2: 1}))
+    assert [at.number for at in found] == [2, 1] and journal.index.runs_of(LOG) == [(1, 2)]
+
+
+@simulated
+async def test_a_member_whose_etcd_lags_asks_for_fewer_tips_until_it_is_level(cell):
+    cell.ledger.store.apply([], [open_put(f"other-{n}.1") for n in range(19)])
+    await cell.write(1, 1)
+    await asyncio.sleep(7)
+    for number in range(2, 200):  # No etcd shows their tips.
+        await cell.frames.append(frame(number))
+    assert not cell.frames.gap_s(running_loop().time())
+    await asyncio.sleep(4)
+    await cell.write(200, 200)
+    assert cell.frames.gap_s(running_loop().time()) == 20 / LAGGING_TIPS_PER_S
+    await asyncio.sleep(10)
+    await cell.write(201, 201)
+    assert not cell.frames.gap_s(running_loop().time())

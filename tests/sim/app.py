@@ -173,7 +173,7 @@ class Player:
         self.expect = witness.evidence.expect
         self.work, self.helper = parts.work, parts.helper
         self.rng = stoker.random()
-        self.depth = depth
+        self.depth, self.began = depth, stoker.now()
         system = text("system", 20)
         self.chat, self.reference = parts.model.chat(system=system), Conversation()
         self.reference.add(system)
@@ -190,8 +190,15 @@ class Player:
                 async with asyncio.timeout(limit_s):
                     outcome = await act()
             outcomes.append(outcome[-20:])
-            self.witness.saw(self.witness.label("act"), f"{outcome} at {stoker.now()}")
+            self.witness.saw(self.witness.label("act"), f"{outcome} at {self.time()}")
         return " ".join(outcomes)
+
+    def time(self):
+        """A late child runs on while its start time commits, and only its calls wait for that.
+        So that time is compared from the first outcome that moves its clock."""
+        if self.depth and stoker.now() == self.began:
+            return "its start"
+        return f"{stoker.now()}, from {self.began}"
 
     def seconds(self):
         return self.rng.choice((0, 0.01, 0.3, 0.3, 1, 4))

@@ -24,6 +24,7 @@ class Crossings:
         self._expect, self._now = evidence.expect, evidence.now
         self._counters = cluster.ledgers[0].counters
         self.on_step = lambda cell, step: None
+        self.is_copy = lambda cell, write: False
         self._sealed = {}
         """For each shard that is open nowhere: its head, keys and uptime at the seal, and when."""
         for cell, store in enumerate(self._stores):
@@ -51,9 +52,11 @@ class Crossings:
             moved = [int(key[5:]) for key in keys if key.startswith(b"head/")]
             touched = {int(it[1]) for key in keys if (it := _OF_A_SHARD.match(key))}
             before = {shard: self.head(cell, shard) for shard in (*moved, *touched)}
+            is_sealed = any(head.state == "sealed" for head in before.values())
+            adds_nothing = is_sealed and all(self.is_copy(cell, write) for write in writes)
             outcome = apply(guards, writes, reads)
             for shard in touched.difference(moved) if outcome.ok else ():
-                late = before[shard].state in ("sealed", "gone")
+                late = before[shard].state in ("sealed", "gone") and not adds_nothing
                 late |= not any(key == b"head/%04d" % shard for key, _ in guards)
                 self._expect("unfenced_write", f"shard {shard} in cell {cell}", late, False)
             for shard in moved if outcome.ok else ():

@@ -32,7 +32,7 @@ KNOBS = {
     "stoker.frames.server._ANSWER_PLACES": 3,
     "stoker.host.storage.frame_writer.REST_S": 0.3,
     "stoker.host.shards.compaction.TRIM_KEYS": 3,
-    "stoker.host.shards.manager.FRAMED_S_MAX": 0.0,
+    "stoker.host.shards.frames.FRAMED_S_MAX": 0.0,
 }
 DRAINED_WITHIN_S = 150.0
 _TIP = b"frames/tip/"
@@ -68,6 +68,11 @@ class FrameChecker:
         keys = {key: value for key, value in self._items.items() if key.startswith(prefix)}
         pieces = {key: it[2] for key, it in self.live.items() if it[0] == shard}
         return {key: value for key, value in (keys | pieces).items() if key > floor}
+
+    def is_copy(self, write):
+        """It writes as a key what the shard's log already has, byte for byte."""
+        shard = write[0].startswith(b"log/") and int(write[0].split(b"/")[1])
+        return isinstance(write, Put) and self.log_of(shard).get(write.key) == write.value
 
     def on_read(self, log, found):
         head = stored.decode(self._items[b"head/%04d" % log.shard], Head)
@@ -218,6 +223,7 @@ class FramedMovingTrial(MovingTrial, FramedTrial):
             return keys | self.checkers[cell].log_of(shard)
 
         self.crossings._keys = with_pieces
+        self.crossings.is_copy = lambda cell, write: self.checkers[cell].is_copy(write)
 
 
 @contextmanager

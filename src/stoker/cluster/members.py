@@ -104,7 +104,9 @@ async def _require_frames(ledger: EtcdLedger, leaving: str, runs: bool) -> None:
     for name in others:
         with suppress(FramesUnavailable):
             state = await ledger.frames.state_of(name)
-            whole += not (state.lacking or {*state.awaited} - (set() if runs else {leaving}))
+            # A survivor knows a lost member by its old name, which the file may no longer have.
+            awaited = state.awaited if runs else {*state.awaited}.intersection(others)
+            whole += not (state.lacking or awaited)
     if 2 * whole <= len(others) + 1:
         raise FramesUnavailable(
             "the others have yet to copy the frames, which would leave some on no majority. See "

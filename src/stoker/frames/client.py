@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Mapping, Sequence
 from contextlib import suppress
 from math import inf
+from operator import attrgetter
 from typing import NamedTuple
 
 from stoker.blobs.calls import member_timeout
@@ -73,6 +74,10 @@ class Frames:
         self._majority = len(members) // 2 + 1
         self._gap_s = self._gap_until_s = 0.0
 
+    @property
+    def has_members(self) -> bool:
+        return bool(self._members)
+
     def gap_s(self, now_s: float) -> float:
         """How long a member that lags has asked this host to leave between two tips."""
         return self._gap_s if now_s < self._gap_until_s else 0.0
@@ -95,6 +100,18 @@ class Frames:
         state = (await ask(self._member(name), DescribeFrames(), CONFIRM_S)).state
         assert state is not None
         return state
+
+    async def states(self) -> dict[str, JournalState | None]:
+        """By member. It is None for one that does not answer at once."""
+
+        async def state(member: FrameServerLink) -> JournalState | None:
+            with suppress(FramesUnavailable):
+                return (await ask(member, DescribeFrames(), APPEND_S)).state
+            return None
+
+        members = sorted(self._members, key=attrgetter("name"))
+        found = await asyncio.gather(*map(state, members))
+        return {member.name: its for member, its in zip(members, found, strict=True)}
 
     async def held_by(self, name: str) -> dict[str, HeldFrames]:
         return (await ask(self._member(name), ListFrames())).logs

@@ -78,6 +78,7 @@ class JournalState(Struct, frozen=True):
     """The time that those writes and syncs took."""
     tips_behind: int
     """How many of the frames that it has, of open logs, its own etcd did not yet show."""
+    is_lagging: bool
 
 
 class FrameAnswer(Struct, omit_defaults=True):

@@ -129,7 +129,7 @@ class FrameServer:
                 state = JournalState(
                     journal.used_bytes, journal.has_room, repair.copied, repair.lacking,
                     repair.awaited, self._appended, journal.syncs, journal.sync_s,
-                    self._tips_behind,
+                    self._tips_behind, bool(self._confirmation.gap_s),
                 )  # fmt: skip
                 return FrameAnswer(state=state)
         return _DONE

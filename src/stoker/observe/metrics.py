@@ -24,6 +24,18 @@ _BLOB_GAUGES = {
     "lacking": "Blobs that the member has yet to copy.",
     "damaged": "Bad copies that the member has found since its start.",
 }
+_FRAME_GAUGES = {
+    "used_bytes": "The size of the member's frames.",
+    "has_room": "1 if the member's disk has room for more frames.",
+    "lacking": "Frames that the member has yet to copy.",
+    "tips_behind": "Frames that the member has, and whose commit its etcd has yet to apply.",
+}
+_FRAME_COUNTERS = {
+    "appended": ("appended", "Frames that hosts have sent to the member."),
+    "copied": ("copied", "Frames that it has copied from other members."),
+    "syncs": ("syncs", "Writes of frames to its disk."),
+    "sync_s": ("sync_seconds", "The time that those writes took."),
+}
 _USED = {
     "steps": "Steps",
     "prompt_tokens": "Tokens of prompts",
@@ -166,6 +178,15 @@ def _of_cluster(overview: Overview) -> Iterator[Metric]:
     for name, text in _BLOB_GAUGES.items():
         values = {each.name: getattr(each.blobs, name) for each in members if each.blobs}
         yield _gauges(f"blobs_{name}", text, "member", values)
+    framed = {each.name: each.frames for each in members if each.frames}
+    for name, text in _FRAME_GAUGES.items():
+        values = {member: getattr(state, name) for member, state in framed.items()}
+        yield _gauges(f"frames_{name}", text, "member", values)
+    for field, (name, text) in _FRAME_COUNTERS.items():
+        counter = CounterMetricFamily(f"stoker_frames_{name}", text, labels=["member"])
+        for member, its in framed.items():
+            counter.add_metric([member], getattr(its, field))
+        yield counter
     if overview.gate.limit is not None:
         yield _gauge("gate_limit_agents", "The budget of running agents.", overview.gate.limit)
     if overview.door.limit_per_s is not None:

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from stoker.blobs.interface import MemberState
 from stoker.config import SANDBOX_POOL, NodeConfig
+from stoker.frames.messages import JournalState
 from stoker.ledger.interface import Health
 from stoker.observe.wording import counted, some_of
 from stoker.protocol.requests import LATEST_ENDS, CellStats, ClusterStats, InstanceStats
@@ -91,6 +92,7 @@ class MemberView(Struct):
     role: Literal["leader", "follower", "learner", "down"]
     used_bytes: int
     blobs: BlobsView | None = None
+    frames: JournalState | None = None
 
 
 class LedgerView(Struct):
@@ -191,6 +193,7 @@ def summarise(
     window: Window,
     nodes: Sequence[NodeConfig],
     blobs: Mapping[str, MemberState | None] = {},
+    frames: Mapping[str, JournalState | None] = {},
 ) -> Overview:
     """`nodes` are those of the configuration, so that what is absent from `stats` is missed."""
     sessions, totals = Counter[str](), Counter[str]()
@@ -237,7 +240,7 @@ def summarise(
         ),
         pools=[_pool(name, instances) for name, instances in sorted(by_pool.items())],
         hosts=_hosts(stats),
-        ledgers=[_ledger(health, blobs) for health in ledgers],
+        ledgers=[_ledger(health, blobs, frames) for health in ledgers],
         warnings=[],
     )
     for host in stats.hosts:
@@ -251,6 +254,7 @@ def summarise(
         place = f"Cell {cell.cell}: " if len(cells) > 1 else ""
         overview.warnings += (place + text for text in _of_cell(cell, overview.ledgers))
     overview.warnings += _of_blobs(overview.ledgers, blobs)
+    overview.warnings += _of_frames(overview.ledgers, frames)
     overview.warnings += _of_hosts(overview, stats.shards, nodes)
     overview.warnings += _of_failures(overview, window, stats)
     if (refused := window.recent("refused")) >= EVENTS_MIN:
@@ -326,10 +330,14 @@ def _hosts(stats: ClusterStats) -> list[HostView]:
     ]
 
 
-def _ledger(health: Health, blobs: Mapping[str, MemberState | None]) -> LedgerView:
+def _ledger(
+    health: Health,
+    blobs: Mapping[str, MemberState | None],
+    frames: Mapping[str, JournalState | None],
+) -> LedgerView:
     view = LedgerView([], health.quota_bytes)
     for each in health.members:
-        member = MemberView(each.name, "down", each.used_bytes)
+        member = MemberView(each.name, "down", each.used_bytes, frames=frames.get(each.name))
         if each.up:
             member.role = "leader" if each.leader else "learner" if each.learner else "follower"
         if it := blobs.get(each.name):
@@ -360,6 +368,19 @@ def _of_ledgers(ledgers: list[LedgerView]) -> Iterator[str]:
                 f"The ledger has used {used_bytes / ledger.quota_bytes:.0%} of its quota. "
                 "New sessions are refused before it is full."
             )
+
+
+def _of_frames(
+    ledgers: list[LedgerView], frames: Mapping[str, JournalState | None]
+) -> Iterator[str]:
+    up = [each.name for ledger in ledgers for each in ledger.members if each.role != "down"]
+    if silent := [name for name in up if name in frames and not frames[name]]:
+        yield f"Ledger members whose frame servers do not answer: {some_of(silent)}."
+    for name, state in frames.items():
+        if state and not state.has_room:
+            yield f"{name} has no room for frames, so new records are on one disk fewer. Make room."
+        if state and state.is_lagging:
+            yield f"{name} is falling behind, so hosts may commit less often. Give it more CPU."
 
 
 def _of_blobs(ledgers: list[LedgerView], blobs: Mapping[str, MemberState | None]) -> Iterator[str]:

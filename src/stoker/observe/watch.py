@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 
 from stoker.blobs.interface import MemberState
+from stoker.frames.messages import JournalState
 from stoker.ledger.interface import Health
 from stoker.observe.overview import Overview, Window, summarise
 from stoker.protocol.requests import ClusterStats, ReadStats, Sessions
@@ -12,7 +13,9 @@ from stoker.protocol.requests import ClusterStats, ReadStats, Sessions
 FRESH_S = 1.0
 FIRST_WINDOW_S = 0.5
 
-_decode_ledger = msgspec.msgpack.Decoder(tuple[Health, dict[str, MemberState | None]]).decode
+_decode_ledger = msgspec.msgpack.Decoder(
+    tuple[Health, dict[str, MemberState | None], dict[str, JournalState | None]]
+).decode
 
 
 class OverviewCache:
@@ -31,10 +34,11 @@ class OverviewCache:
                     await asyncio.sleep(FIRST_WINDOW_S)
                     stats = await self._sample()
                 found = [_decode_ledger(cell.ledger) for cell in stats.cells if cell.ledger]
-                ledgers = [health for health, _ in found]
-                blobs = {name: it for _, store in found for name, it in store.items()}
+                ledgers = [health for health, _, _ in found]
+                blobs = {name: it for _, store, _ in found for name, it in store.items()}
+                frames = {name: it for _, _, its in found for name, it in its.items()}
                 nodes = [node for cell in stats.cells for node in cell.nodes]
-                self._last = clock(), summarise(stats, ledgers, self._window, nodes, blobs)
+                self._last = clock(), summarise(stats, ledgers, self._window, nodes, blobs, frames)
             return self._last[1]
 
     async def _sample(self) -> ClusterStats:

@@ -511,7 +511,7 @@ class CellStats(Struct):
     nodes: list[NodeConfig] = []
     """The nodes that the cell's file names."""
     ledger: bytes = b""
-    """If asked for: its `Health` and each member's `MemberState`, as MessagePack."""
+    """If asked for: its `Health` and its members' states of blobs and frames, as MessagePack."""
 
 
 class ClusterStats(Struct, tag=True, tag_field="type"):

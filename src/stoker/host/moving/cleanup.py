@@ -8,11 +8,13 @@ from itertools import count, islice
 
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
+from stoker.frames.messages import FramesUnavailable
 from stoker.host.cluster.peers import Peers
 from stoker.host.moving.exporter import OpenLedger
 from stoker.host.moving.plan import CellPlan
 from stoker.host.moving.transfer import SHARDS_MAX, ShardTransfer, clear, find_heads, sweep
 from stoker.host.runtime import Runtime
+from stoker.host.shards import frames
 from stoker.host.shards.heads import decode_head
 from stoker.host.storage.records import Head, HeadState
 from stoker.protocol.steps import Departed
@@ -38,6 +40,8 @@ class Cleanup:
         self._left: dict[int, int] = {}
         """The last epoch here of each shard that is not open, in the order of their next visits."""
         self._unswept: dict[int, None] = {}
+        self._unframed: dict[int, Head] = {}
+        """The sealed heads whose shards have no frames left."""
         self._needed = asyncio.Event()
 
     def on_moved(self, heads: dict[int, Head]) -> None:
@@ -105,10 +109,23 @@ class Cleanup:
                 self._tell_nodes(again)
             with suppress(Unavailable):
                 await self._abandon(plan())
+                await self._free_frames()
                 if shards := list(islice(self._unswept, SHARDS_MAX)):
                     for shard in shards:
                         del self._unswept[shard]
                     await sweep(self._ctx.ledger, shards)
+
+    async def _free_frames(self) -> None:
+        """Of one shard that has long waited for the other cell."""
+        old = self._older("sealed", frames.FRAMED_S_MAX)
+        self._unframed = {n: head for n, head in self._unframed.items() if old.get(n) == head}
+        if waiting := [shard for shard in old if shard not in self._unframed]:
+            shard, ledger = self._rt.rng.choice(waiting), self._ctx.ledger
+            if decode_head(value := (await find_heads(ledger, [shard]))[shard]) == old[shard]:
+                with suppress(FramesUnavailable):
+                    copied = await frames.copy_sealed_to_keys(ledger, shard, value)
+                    self._ctx.counters["logs_copied_to_keys"] += copied
+                    self._unframed[shard] = old[shard]
 
     async def _abandon(self, plan: CellPlan | None) -> None:
         """It is safe even after the seal, since an import can begin again."""

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, Conflict, NotFound, Stale, StokerError, Unavailable
+from stoker.frames.messages import JournalState
 from stoker.host.cluster.cells import ANSWER_WAIT_S, Cells
 from stoker.host.cluster.peers import Peers
 from stoker.host.runtime import Runtime
@@ -291,11 +292,15 @@ class RequestRouter:
                 return await ctx.ledger.health()
             return Health([], 0)
 
+        async def frames() -> dict[str, JournalState | None]:
+            """A member starts its frame server when it is first asked."""
+            return await ctx.ledger.frames.states() if ctx.cluster.frame_log else {}
+
         async with asyncio.TaskGroup() as group:
             gathering = group.create_task(self._gather(request))
             if request.of_ledgers:
                 ledger = msgspec.msgpack.encode(
-                    await asyncio.gather(health(), ctx.ledger.blobs.members())
+                    await asyncio.gather(health(), ctx.ledger.blobs.members(), frames())
                 )
         stats = overview.merge_stats(gathering.result()[0])
         own = rq.CellStats(ctx.node.cell, True, stats.global_controller, stats.directive)

@@ -9,9 +9,10 @@ from functools import partial
 from itertools import chain
 from math import inf
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
-from stoker.errors import Unavailable
+from stoker.errors import ConfigError, Unavailable
 from stoker.host.core.backlog import session_of
 from stoker.host.core.events import (
     CloseRequested,
@@ -24,11 +25,10 @@ from stoker.host.core.events import (
 )
 from stoker.host.core.state import SKEW_S, SessionState
 from stoker.host.runtime import Runtime
-from stoker.host.shards import resting
+from stoker.host.shards import frames, resting
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import due_s, has_expired, is_idle
-from stoker.host.shards.frames import copies_as_keys
 from stoker.host.shards.maintenance import TICK_S, ShardMaintenance
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.revoking import bindings_under, forget, kept_s, revoking
@@ -37,6 +37,7 @@ from stoker.host.shards.tombstones import generation_of, names_of
 from stoker.host.storage import chunks
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.log import BackgroundWrite, Spill
+from stoker.host.storage.merging import read_sources
 from stoker.host.storage.reader import SessionReader
 from stoker.host.storage.records import ENDINGS, Row, row_key
 from stoker.host.storage.slicing import drive
@@ -52,9 +53,6 @@ COMPACT_EVERY_S = 60.0
 """At most. Each wait is drawn at random, so that shards do not compact together."""
 PRESSED_COMPACT_S = 2.0
 """The same, while a tenant is held back for lack of space."""
-FRAMED_S_MAX = 120.0
-"""A shard that has not compacted for this long copies its pieces to keys. Its span would otherwise
-keep all of its host's frames on the members' disks."""
 SWEEP_EVERY_S = 600.0
 PRESSED_SWEEP_S = 30.0
 """Between sweeps, while garbage may be what holds a tenant back."""
@@ -169,13 +167,18 @@ class ShardManager:
         return lambda: self._compactor.trimmed >= logged or not self.shard.owned
 
     async def _stand_still(self, error: Exception) -> None:
-        """Keep the shard and write nothing to it. Any other host would fare no better."""
+        """Keep the shard and change nothing in its log. Any other host would fare no better."""
         logger.error("%s", error, exc_info=error)
         topic, self.shard.damage = f"shard {self.shard.number}", str(error)
         self._rt.warnings[topic] = f"The ledger is damaged: {error}."
         self.shard.interrupt_polls()
         try:
-            await asyncio.Event().wait()
+            log = self.shard.log
+            while True:
+                await asyncio.sleep(COMPACT_EVERY_S)
+                with self._putting_off(), suppress(DecodeError, ConfigError):
+                    log.sources = log.sources or await read_sources(self._ledger, log.shard)
+                    await self._free_old_frames()
         finally:
             del self._rt.warnings[topic]
 
@@ -351,8 +354,12 @@ class ShardManager:
 
     async def _free_old_frames(self) -> None:
         log = self.shard.log
-        if self._rt.now() > self._unframed_s + FRAMED_S_MAX and log.sources and log.sources.spans:
-            writes = await copies_as_keys(self._ledger.frames, log.shard, log.sources)
+        if (
+            self._rt.now() > self._unframed_s + frames.FRAMED_S_MAX
+            and log.sources
+            and log.sources.spans
+        ):
+            writes = await frames.copies_as_keys(self._ledger.frames, log.shard, log.sources)
             await commit_background_writes(log, writes)
             self._unframed_s = self._rt.now()
             self._rt.counters["logs_copied_to_keys"] += 1

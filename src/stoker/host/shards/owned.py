@@ -40,7 +40,7 @@ class OwnedShards:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)
         writer = None
-        if ctx.cluster.frame_log and ctx.cluster.ledgers:  # SQLite has no members to keep frames.
+        if ctx.cluster.frame_log and ctx.ledger.frames.has_members:  # SQLite has none.
             writer = FrameWriter(ctx.ledger, ctx.incarnation, ctx.counters, ctx.warnings)
         self.committer = Committer(
             ctx.ledger, ctx.errors, self._commit_tick, self._pause_s, runtime.after_commit, writer

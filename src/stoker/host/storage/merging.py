@@ -12,7 +12,16 @@ from stoker.frames.client import Frames
 from stoker.frames.messages import FramesUnavailable
 from stoker.host.storage.records import log_key
 from stoker.host.storage.sources import ShardSources
-from stoker.ledger.frame_keys import FRAME_KEYS, TIPS, Sources, runs_by_log, sources_in, tips_in
+from stoker.ledger.frame_keys import (
+    FRAME_KEYS,
+    SOURCES,
+    TIPS,
+    Sources,
+    runs_by_log,
+    sources_in,
+    sources_key,
+    tips_in,
+)
 from stoker.ledger.interface import Items, Ledger, Range
 
 
@@ -41,6 +50,16 @@ def with_ends(sources: Mapping[int, Sources], tips: Mapping[str, int]) -> dict[i
         for shard, each in sources.items()
         if all(span.log in tips for span in each.spans)
     }
+
+
+async def read_sources(ledger: Ledger, shard: int) -> ShardSources:
+    """Of a shard that gains no piece. Raises `Unavailable`."""
+    sources = {shard: Sources()} | sources_in(
+        (await ledger.read([Range.key(sources_key(shard))]))[0]
+    )
+    if (ended := with_ends(sources, await read_tips(ledger, sources)).get(shard)) is None:
+        raise FramesMissing([shard])
+    return ended
 
 
 async def merged_logs(
@@ -82,8 +101,12 @@ async def whole_logs(
 
 
 async def read_whole(ledger: Ledger, ranges: Sequence[Range]) -> Items:
-    """Read some shards' keys and sources, as if all their commits had gone as keys."""
-    items = list(chain.from_iterable(await ledger.read(ranges)))
+    """Read some shards' keys and sources, as if all their commits had gone as keys.
+
+    The sources come first, since the pieces of a sealed shard may be copied to keys meanwhile."""
+    first = [span for span in ranges if span.start.startswith(SOURCES)]
+    items = list(chain.from_iterable(await ledger.read(first)))
+    items += chain.from_iterable(await ledger.read([it for it in ranges if it not in first]))
     sources = sources_in(items)
     rest, keys = set_apart(items, sources)
     logs = await whole_logs(ledger.frames, keys, sources, await read_tips(ledger, sources))
