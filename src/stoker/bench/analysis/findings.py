@@ -18,7 +18,7 @@ from stoker.bench.analysis.timings import Clock, fault_window, step_times, token
 from stoker.bench.analysis.utilisation import Utilisation, utilisation
 from stoker.bench.planning.layout import usable_cores
 from stoker.bench.planning.plan import WorkPlan
-from stoker.bench.records import AGENT_SHIFT, TURN_SHIFT, WHOLE, Seen
+from stoker.bench.records import AGENT_SHIFT, SESSION_SHIFT, TURN_SHIFT, WHOLE, Seen
 from stoker.bench.runs import Course
 
 _PART_BYTES = 64 << 20
@@ -114,7 +114,10 @@ def examine(course: Course, evidence: SessionRecords) -> RunFindings:
     for pause in (struck for struck in course.struck if struck.do == "pause"):
         models = models[(models["at"] < pause.began_at) | (models["at"] > pause.ended_at)]
     faults = [fault_window(course, struck) for struck in course.struck]
-    opened_at, answered_at = (evidence.seen(each)["at"] for each in (Seen.ADMITTED, Seen.ANSWERED))
+    opened_at, answered_at = (
+        rows["at"][rows["step"] >> SESSION_SHIFT < plan.stored().start]
+        for rows in map(evidence.seen, (Seen.ADMITTED, Seen.ANSWERED))
+    )
     windows = [(run.warmup_s, run.window_end_s), *faults]
     return RunFindings(
         overlapping(turns, "asked_s", "done_s", windows),

@@ -103,15 +103,14 @@ class Users:
     async def prepare(self) -> None:
         """Open the starting sessions, with one try each, and play the histories of old ones."""
         scenario = self._plan.scenario
-        await _at_once(map(self._open_early, self._stored))
+        await _at_once(map(self._store, self._stored))
         if not scenario.load.ramp_s:
             await _at_once(map(self._open_early, self._seats))
         if any(kind.history_tokens for kind in scenario.kinds):
             servers = scenario.models.instances * len(self._seats) / scenario.load.sessions
             histories = (self._make_old(number) for number in list(self._visits))
             await _at_once(histories, ceil(servers * _HISTORIES_PER_SERVER))
-            self._progress.asked = self._progress.answered = 0
-        self._progress.stored = sum(bool(self._visits.pop(each, None)) for each in self._stored)
+        self._progress.asked = self._progress.answered = 0
 
     async def play(self, epoch_at: float) -> None:
         """`epoch_at` is the wall time of the scenario's second 0."""
@@ -135,6 +134,15 @@ class Users:
     async def _open_early(self, seat: int) -> None:
         with contextlib.suppress(Refused):
             await self._open(self._plan.session(seat)[0], None, "")
+
+    async def _store(self, number: int) -> None:
+        """There may be a million, so each is forgotten as soon as it is at rest."""
+        await self._open_early(number)
+        if number in self._visits:
+            await self._make_old(number)
+            self._made_old.discard(number)
+            del self._visits[number]
+            self._progress.stored += 1
 
     async def _make_old(self, number: int) -> None:
         session, turns = self._plan.session(number)
