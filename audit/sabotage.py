@@ -64,7 +64,11 @@ EDITS = {
         ("engines/endings.py", "if meaning in _KEPT:", "if meaning in (*_KEPT, ABORT):")
     ],
     "saved-state": [
-        ("workflow/objects/lifecycle.py", "state = snap", "state = held.state or snap")
+        (
+            "workflow/objects/lifecycle.py",
+            "            held.state = state\n",
+            "            held.state = held.state or state\n",
+        )
     ],
     "tenants": [("host/serving/service.py", "request.tenant not in (None, found.tenant)", "False")],
     "blob-majority": [("blobs/quorum.py", "len(members) // 2 + 1", "1")],
@@ -108,7 +112,7 @@ EDITS = {
         (
             "ledger/supervisor/shell.py",
             "word = self._folder.override() if",
-            "word = Start.RESUME if",
+            "word = StartMode.RESUME if",
         )
     ],
 }

@@ -41,6 +41,9 @@ def test_each_edit_of_the_product_still_fits(edits, tmp_path):
         text = (source / file).read_text()
         assert new in text
         compile(text, file, "exec")
+        # An edit that raises NameError would be "caught" with its safeguard never tried.
+        undefined = ["check", "--isolated", "--target-version=py311", "--select=F821"]
+        subprocess.run([sys.executable, "-m", "ruff", *undefined, source / file], check=True)
 
 
 def test_a_run_that_never_tried_the_lease_is_inconclusive():
