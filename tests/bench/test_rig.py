@@ -290,7 +290,11 @@ def test_a_trace_with_a_reset_and_a_host_tier_costs_what_it_costs_in_the_simulat
 @pytest.mark.parametrize(
     ("sets", "options", "message"),
     [
-        (['faults=[{at_s=1, do="kill", target="host"}]'], {}, "only fault is `drop-cache`"),
+        (
+            ['faults=[{at_s=1, do="kill", target="host"}]'],
+            {},
+            "only faults are `drop-cache` and `slow`",
+        ),
         ([], {"peer": "smg"}, "no --speed or --peer"),
         ([], {"speed": 2}, "no --speed or --peer"),
     ],

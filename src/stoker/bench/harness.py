@@ -62,8 +62,12 @@ def run_job(job: RunRequest, out: Path, say: Say, keep: bool = False) -> Figures
 
 
 def _check(job: RunRequest) -> None:
-    if job.rig and any(fault.do != "drop-cache" for fault in job.scenario.faults):
-        raise ConfigError("the rig's only fault is `drop-cache`: use --sim, or --set 'faults=[]'")
+    if job.rig and not all(fault.spares_processes for fault in job.scenario.faults):
+        raise ConfigError(
+            "the rig's only faults are `drop-cache` and `slow`: use --sim, or --set 'faults=[]'"
+        )
+    if not job.sim and any(fault.do == "slow" for fault in job.scenario.faults):
+        raise ConfigError("`slow` needs --sim or --rig. On real processes, use `starve`")
     if job.rig and (job.speed != 1 or job.peer):
         peers = "`kv-router`, `sticky` and `blind`"
         raise ConfigError(f"the rig takes no --speed or --peer. Its peers are {peers}")

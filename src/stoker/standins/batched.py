@@ -56,6 +56,10 @@ class BatchedServer(EngineCore):
         self._began_s = self._first_s = self._growth_s = 0.0
         self._ends_s = inf
 
+    def slow_down(self, factor: float) -> None:
+        super().slow_down(factor)
+        self._ms_s *= factor
+
     @property
     def running(self) -> int:
         return len(self._prefilling) + len(self._decoding)

@@ -12,6 +12,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from enum import Enum
 
+from msgspec.structs import replace
+
 from stoker.standins.blocks import RELEASED, BlockCache, RadixNode
 from stoker.standins.spec import ModelSpec
 from stoker.standins.tiers import HostTier, Tier
@@ -144,6 +146,10 @@ class EngineCore(ABC):
         self._queue: list[tuple[tuple[float, int], EngineRequest]] = []
         """A heap of the waiting requests."""
         self._arrivals = 0
+
+    def slow_down(self, factor: float) -> None:
+        """Work that begins from now on takes this many times as long."""
+        self.spec = replace(self.spec, time_factor=self.spec.time_factor * factor)
 
     @property
     @abstractmethod

@@ -19,7 +19,7 @@ from stoker.policy.interface import Evict, Rank
 from stoker.protocol.deltas import Delta, ToolDelta
 from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, Timing, failed
 from stoker.protocol.signals import Instance
-from stoker.standins.core import FINISHED
+from stoker.standins.core import FINISHED, EngineCore
 from stoker.standins.generation import PromptText, SamplingOptions, TextGeneration, TextMessage
 from stoker.standins.pacing import OnMade, Pacer
 from stoker.standins.runner import CoreDriver
@@ -255,6 +255,10 @@ class StandinEngine:
             else:
                 self._runner.core.release(order.chat)
                 self._chats.remove(order.chat)
+
+    @property
+    def core(self) -> EngineCore:
+        return self._runner.core
 
     def drop_cache(self) -> None:
         self._runner.core.drop_cache()

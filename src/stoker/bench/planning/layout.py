@@ -279,7 +279,9 @@ def lay_out(job: RunRequest, plan: WorkPlan, cores: int) -> ProcessLayout:
     drawn = [_draw(job, number, pools | {"seat": seats}) for number in range(len(scenario.faults))]
 
     def dealt(pool: str, size: int, processes: int) -> list[list[int]]:
-        apart = (hit for f, hit in zip(scenario.faults, drawn, strict=True) if f.do != "drop-cache")
+        apart = (
+            hit for f, hit in zip(scenario.faults, drawn, strict=True) if not f.spares_processes
+        )
         parts = 1 if pool == "seat" else cells
         return _deal(size, processes, [hit.get(pool, set()) for hit in apart], parts)
 
@@ -346,4 +348,4 @@ def _planned_fault(layout: ProcessLayout, fault: Fault, hit: dict[str, set[int]]
         *map(generator_name, holding((crowd.seats for crowd in layout.crowds), "seat")),
     ]
     models, sandboxes = (sorted(hit.get(pool, ())) for pool in ("model", "sandbox"))
-    return PlannedFault(fault, [] if fault.do == "drop-cache" else names, models, sandboxes)
+    return PlannedFault(fault, [] if fault.spares_processes else names, models, sandboxes)

@@ -234,7 +234,7 @@ class KindSpec(_ScenarioTable, kw_only=True):
 
 Action = Literal[
     "kill", "pause", "drain", "isolate", "mute", "split", "drop-cache", "wipe", "rollback",
-    "fill-disk", "slow-disk", "starve", "deploy",
+    "fill-disk", "slow-disk", "starve", "deploy", "slow",
 ]  # fmt: skip
 Target = Literal["model", "sandbox", "host", "global", "ledger-leader", "ledger-follower", "ledger"]
 
@@ -254,6 +254,8 @@ class Fault(_ScenarioTable, kw_only=True):
             raise ValueError("`deploy` needs `for_s`, the time that it is spread over")
         if self.do == "drop-cache" and self.target != "model":
             raise ValueError("`drop-cache` needs the target `model`")
+        if self.do == "slow" and self.target not in ("model", "sandbox"):
+            raise ValueError("`slow` needs the target `model` or `sandbox`")
         if self.do == "drain" and self.target != "host":
             raise ValueError("`drain` needs the target `host`")
         needs_disk = self.loses_disk or self.do in ("fill-disk", "slow-disk")
@@ -263,6 +265,11 @@ class Fault(_ScenarioTable, kw_only=True):
     @property
     def loses_disk(self) -> bool:
         return self.do in ("wipe", "rollback")
+
+    @property
+    def spares_processes(self) -> bool:
+        """It changes only how a stand-in behaves."""
+        return self.do in ("drop-cache", "slow")
 
     @property
     def until_s(self) -> float:

@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 
 from stoker.bench.analysis.losses import LOSSES
+from stoker.bench.faults.slowing import slow
 from stoker.bench.kit import Kit, model_name
 from stoker.bench.planning.layout import PlannedFault, ProcessLayout, setup_for, shared_tier
 from stoker.bench.planning.plan import WorkPlan
@@ -24,6 +25,7 @@ from stoker.policy.interface import Dispatcher, Planner, Setting
 from stoker.policy.registry import load_policy
 from stoker.protocol.steps import Summarise
 from stoker.sim.loop import running_loop
+from stoker.standins.core import EngineCore
 
 _GLOBAL = "global-0"
 _TICK_S = 0.25
@@ -44,9 +46,14 @@ async def play(
             node, Random(f"{scenario.seed} {node}"), 1.0, scenario.cluster.policy_options
         )
 
-    async def drop_caches(fault: PlannedFault, for_s: float | None) -> list[str]:
+    def core_of(index: int) -> EngineCore:
+        return instances.runners[model_name(index)].core
+
+    async def strike(fault: PlannedFault, for_s: float | None) -> list[str]:
+        if fault.fault.do == "slow":
+            return await slow(fault, core_of, kit.setup, for_s)
         for index in fault.models:
-            instances.runners[model_name(index)].core.drop_cache()
+            core_of(index).drop_cache()
         return []
 
     local = setting(NODE)
@@ -71,7 +78,7 @@ async def play(
         course = Course(job=job, epoch_at=kit.wall())
         playing = group.create_task(users.play(course.epoch_at))
         conductor = Conductor(course, kit.wall, lambda: [users.progress()], say)
-        await conductor.conduct(layout.planned_faults, drop_caches)
+        await conductor.conduct(layout.planned_faults, strike)
         service.record_unfinished()
         playing.cancel()
         ticking.cancel()

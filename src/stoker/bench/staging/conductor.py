@@ -60,7 +60,7 @@ class Conductor:
             f"{fault.at_s:7.0f} s  {fault.do} {fault.target or ''} {' '.join(planned_fault.names)}"
         )
         struck = Struck(fault.do, self._wall(), inf, fault.target, planned_fault.names)
-        if fault.do != "drop-cache":
+        if not fault.spares_processes:
             struck.models, struck.sandboxes = planned_fault.models, list(planned_fault.sandboxes)
         course.struck.append(struck)
         for_s = None if fault.for_s is None else fault.for_s / course.job.speed

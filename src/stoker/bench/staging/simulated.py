@@ -7,6 +7,7 @@ from pathlib import Path
 from stoker import sim
 from stoker.bench.faults.deploys import deploy
 from stoker.bench.faults.drains import drain
+from stoker.bench.faults.slowing import slow
 from stoker.bench.kit import Kit, instance_index
 from stoker.bench.planning.layout import (
     PlannedFault,
@@ -60,6 +61,8 @@ async def simulate(
             for index in planned_fault.models:
                 engines[index].drop_cache()
             return []
+        if fault.do == "slow":
+            return await slow(planned_fault, lambda index: engines[index].core, kit.setup, for_s)
         if fault.do == "deploy":
             return await deploy(layout.deployed(), restart, for_s or 0.0)
         if fault.do == "drain":
