@@ -36,7 +36,7 @@ def test_no_replies_however_odd_make_a_cost_or_a_speed_negative(replies):
     for k, tokens, seconds in replies * 5:
         own = EngineWork(tokens, tokens, tokens * k, k, k * k / 2, 1, k, k)
         fit.learn(own, EngineWork(prefilled_k=k), seconds)
-    assert all(0 < value < 1e3 for value in astuple(fit.costs)) and fit.pace > 0
+    assert all(0 < value < 1e3 for value in astuple(fit.costs)) and fit.pace.value > 0
 
 
 @pytest.mark.parametrize("engine", ["batched", "lane"])

@@ -99,8 +99,10 @@ def test_slow_instances_are_shunned_but_for_a_rare_probe():
         s0={"pace": 2.0},
     )
     assert host.call(host.agent()).instance != "m0"
-    host.wait(301)
+    assert "s0" not in {host.call(host.agent(), "tool").instance for _ in range(20)}
+    report(host, m0={"pace": 2.0, "probes": 1}, s0={"pace": 2.0, "probes": 2})
     assert [host.call(host.agent()).instance for _ in range(9)].count("m0") == 1
+    assert [host.call(host.agent(), "tool").instance for _ in range(40)].count("s0") == 2
     assert "s0" not in {host.call(host.agent(), "tool", stateful=True).instance for _ in range(20)}
 
 

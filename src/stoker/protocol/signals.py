@@ -149,6 +149,8 @@ class Load(Struct, array_like=True, gc=False):
     """It is `refusing` because it cannot serve, and not merely because it is busy."""
     price: float = 0.0
     """The sum of the prices of its running and queued steps."""
+    probes: int = 0
+    """Though it is slow, send it steps until it has this many, to show whether it still is."""
 
 
 class Tally(Struct):

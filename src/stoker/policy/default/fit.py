@@ -1,12 +1,12 @@
 """What a model server is doing, and what that costs, inferred from its controller's requests."""
 
-from collections import deque
 from math import exp, log, sqrt
 from operator import add, mul, sub
 from typing import NamedTuple
 
 from msgspec.structs import astuple, replace
 
+from stoker.policy.default.paces import ReplyPace
 from stoker.protocol.costs import PRIOR, Costs
 
 NOISE = 0.15**2
@@ -19,6 +19,8 @@ RANGE = 1000
 SETTLED = 40
 """With fewer requests than this, the pool's costs are better than a server's own."""
 LONG_TOKENS = 100
+PACE_TOKENS = 20
+"""A shorter reply says little of the server's speed."""
 TIMED_S = 0.1
 """A shorter prefill is lost in the rest of its request's time."""
 TEMPLATE_BYTES = 150
@@ -52,6 +54,8 @@ class Sent(NamedTuple):
 
 
 _Prefill = tuple[float, float, float, float]
+_Lesson = tuple[Sent, EngineWork, _Prefill, int, float]
+"""A request, the engine's total at its end, and its prefill, tokens and seconds."""
 
 
 def _prefill(start_k: float, end_k: float) -> _Prefill:
@@ -79,9 +83,7 @@ class Fit:
         are then overrated, and `stall` would sink until the engine passed for another kind."""
         each = range(len(_PRIOR))
         self._covariance = [[DOUBT * (a == b) for b in each] for a in each]
-        self._ratios: deque[float] = deque(maxlen=24)
-        self.pace = 1.0
-        """Its quicker requests' times over what the pool's costs say. Waiting only adds to them."""
+        self.pace = ReplyPace()
         self._k, self._bytes = 1.0, 1 / PRIOR.k_per_byte
 
     @property
@@ -98,14 +100,16 @@ class Fit:
         self._k, self._bytes = 0.99 * self._k + k, 0.99 * self._bytes + size + TEMPLATE_BYTES
         self.costs = replace(self.costs, k_per_byte=self._k / self._bytes)
 
+    def over_pool(self, own: EngineWork, others: EngineWork, took_s: float) -> float:
+        """A request's time over what the pool's costs say, or 0 while there are none."""
+        return 0.0 if self._pool == PRIOR else took_s / sum(_terms(self._pool, own, others)[:-1])
+
     def learn(self, own: EngineWork, others: EngineWork, took_s: float) -> None:
         self.samples += 1
         terms = _terms(self.costs, own, others)
         expected_s = sum(terms[:-1])
-        pool_s = sum(_terms(self._pool, own, others)[:-1])
-        if self._pool != PRIOR:
-            self._ratios.append(took_s / pool_s)
-            self.pace = sorted(self._ratios)[len(self._ratios) // 5]
+        if ratio := self.over_pool(own, others, took_s):
+            self.pace.keep(ratio)
         shares = [seconds / expected_s for seconds in terms]
         spread = [sum(map(mul, row, shares)) for row in self._covariance]
         # Others' prefill may have gone ahead of it, which matters the more the shorter it is.
@@ -139,7 +143,7 @@ class Engine:
         self._decoded = self._decoded_k = 0.0
         self._prefilled: tuple[float, ...] = (0.0,) * 4
         self._at_s = self._unanswered_s = self._merit = 0.0
-        self._lesson: tuple[Sent, EngineWork, _Prefill, int, float] | None = None
+        self._lesson: _Lesson | None = None
         self._timed = 0.0, 0.0, 1.0
         """The last long prefill that is known to have been computed: from, to, and its seconds."""
 
@@ -202,16 +206,24 @@ class Engine:
                 merit *= min(costs.prefill(start_k, end_k) / (costs.step_s * (tokens + 5)), 1.0)
             else:
                 merit *= min(tokens / LONG_TOKENS, 4.0)
+            lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
             if merit >= self._merit:
-                self._lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
-                self._merit = merit
+                self._lesson, self._merit = lesson, merit
+            if tokens >= PACE_TOKENS and (ratio := self.fit.over_pool(*self._work(lesson), took_s)):
+                self.fit.pace.saw(ratio)
 
     def review(self) -> None:
         """Learn from the last request that was noted, off any step's path."""
         if self._lesson is None:
             return
-        (sent, total, prefill, tokens, took_s), self._lesson = self._lesson, None
-        self._merit = 0.0
+        lesson, self._lesson, self._merit = self._lesson, None, 0.0
+        (own, others), (*_, tokens, took_s) = self._work(lesson), lesson
+        if tokens > 1 or not others.requests:  # Others may or may not have shared a slice's step.
+            self.fit.learn(own, others, took_s)
+
+    def _work(self, lesson: _Lesson) -> tuple[EngineWork, EngineWork]:
+        """What the engine did for a request, and what it prefilled for others meanwhile."""
+        sent, total, prefill, tokens, _ = lesson
         during = EngineWork(*map(sub, total, sent.before))
         steps = tokens + 0.5 * bool(self._decoders)  # It came in the middle of one.
         batch: tuple[float, float] = self._decoders, self.decoding_k
@@ -220,8 +232,7 @@ class Engine:
         own = EngineWork(
             steps, steps * batch[0], steps * batch[1], *prefill, prefill[-1] * (tokens > 1)
         )
-        if tokens > 1 or not during.requests:  # Others may or may not have shared a slice's step.
-            self.fit.learn(own, EngineWork(0.0, 0.0, 0.0, *during[3:]), took_s)
+        return own, EngineWork(0.0, 0.0, 0.0, *during[3:])
 
     def _total(self) -> EngineWork:
         return EngineWork(self.steps, self._decoded, self._decoded_k, *self._prefilled)

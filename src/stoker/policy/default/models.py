@@ -91,6 +91,7 @@ class ModelScheduler(BaseScheduler):
         if plan := directive.pools.get(self.instance.pool):
             self._pacer.plan = self._tariff.plan = plan
             self._fit.follow(plan.costs)
+            self._fit.pace.probes.judged(plan.slow.get(self.instance.name, 1.0), now)
             self._fit.sees_prefills = not plan.shared
             self._cache.share(plan.shared)
 
@@ -120,7 +121,11 @@ class ModelScheduler(BaseScheduler):
             hint.length = Length.UNKNOWN
         if hint.outlook:
             self._tariff.add(job.notes)
-        if not declined and (peer := self._better_peer(job)):
+        probes = self._fit.pace.probes
+        if probes.left and not context.count:  # A chat that has been here is not used twice.
+            probes.took(now)
+            self._queue(job, now)
+        elif not declined and (peer := self._better_peer(job)):
             self._leaving[job] = peer
         else:
             self._queue(job, now)
@@ -231,7 +236,8 @@ class ModelScheduler(BaseScheduler):
             prefill_busy=min(self._prefill.update(now), 1.0),
             hit_rate_predicted=self._predicted.value,
             hit_rate_observed=self._observed.value,
-            pace=settled * fit.pace,
+            pace=settled * fit.pace.value,
+            probes=fit.pace.probes.wanted(self._jobs),
             pace_doubt=1.1,
             contexts=cache.working,
             backlog_s=self._engine.owed_s + sum(self._pacer.todo_s(j.notes) for j in self._cold),

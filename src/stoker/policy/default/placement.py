@@ -35,10 +35,6 @@ MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
 """How much longer a chat is taken to need as a server's cache, and its slots, run out."""
 ROOMY = 0.6
 """A sandbox with fewer steps for each slot is as good as any."""
-PROBE_EVERY = 50
-"""A slow sandbox still gets one in so many of its share of tools, to show when it recovers."""
-PROBE_S = 300.0
-"""For the same reason, a slow model server that has no chats gets one this often."""
 SETTLING_S = 8.0
 """About how long a newly bound turn takes to show in its sandbox's load."""
 AGENT_DUTY = 0.7
@@ -71,8 +67,6 @@ class Placement:
         self._holders: OrderedDict[int, OrderedDict[str, float]] = OrderedDict()
         """For each prefix, when this host last sent it to each server."""
         self._reviewed_s = 0.0
-        self._passed_over = 0
-        self._probed_s: dict[str, float] = {}
         self._hosts = 1.0
 
     def review(self, pool: str, share: float, now: float) -> None:
@@ -130,6 +124,11 @@ class Placement:
             if home:
                 options[home] = 0.0, 0.0  # If it has lost the context, it can offer the step on.
         best, outlook.quoted, quotes = None, UNLIMITED, self.quotes
+        probing = plan.slow and [
+            it for it in options if it.steps < it.load.probes and it is not home
+        ]
+        if probing and (plan.shared or not home):
+            options = {probing[0]: options[probing[0]]}
         for member, (miss_s, load_s) in options.items():
             quote = quotes.get(member.instance.name) or self._quote(member, plan)
             if (cost := quote.cost(need, miss_s, load_s)) < outlook.quoted or best is None:
@@ -184,11 +183,8 @@ class Placement:
 
     def tool(self, step: StepInfo, plan: PoolPlan) -> Member | None:
         if step.instance is None and (member := self._fleet.any(step.pool)):
-            welcome = member.instance.name not in plan.slow
-            if not welcome:
-                self._passed_over += 1
-                welcome = self._passed_over % PROBE_EVERY == 0
-            if welcome and member.steps < ROOMY * member.instance.slots:
+            slots, is_slow = member.instance.slots, member.instance.name in plan.slow
+            if member.steps < (min(member.load.probes, slots) if is_slow else ROOMY * slots):
                 return member
         sample = self._fleet.sample(step.pool, step.instance)
         return min(sample, key=lambda m: _stretch(m, m.steps, plan), default=None)
@@ -234,12 +230,7 @@ class Placement:
             fill = max(fill, load.memory_fill)
             crowding = MEMORY_WEIGHT * fill**3 + SLOTS_WEIGHT * max(member.busy - 0.75, 0.0) ** 2
             slow = plan.slow.get(name, 1.0)
-            if (
-                slow > 1
-                and not chats
-                and now > self._probed_s.setdefault(name, now) + PROBE_S * self._hosts
-            ):
-                self._probed_s[name] = now
+            if member.steps < load.probes and not step.home_count:
                 return member
             others_s = max(member.busy + 0.1, 0.4) * miss_s + lane * min(miss_s, COPY_MAX_S)
             cost_s = (slow + crowding) * own_s + toll * others_s

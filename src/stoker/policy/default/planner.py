@@ -27,7 +27,7 @@ from stoker.protocol.signals import (
 )
 
 COMPARE_S = 2.0
-"""Costs and speeds change slowly, and sorting them is the dearest part of a round."""
+"""Costs change slowly, and sorting them is the dearest part of a round."""
 PRICE_S = 5.0
 """The mean price is steadied over this time."""
 PAUSED_FILL, SPACIOUS_FILL = 0.95, 0.45
@@ -56,7 +56,7 @@ class GlobalPlanner:
         """Each host's newest summary that had tallies."""
         self._kinds_due: list[str] = []
         self._floors: defaultdict[str, Histogram] = defaultdict(Histogram)
-        self._compared: dict[str, tuple[float, Costs, dict[str, float]]] = {}
+        self._compared: dict[str, tuple[float, Costs]] = {}
         self._yields: dict[str, float] = {}
         self._paced: dict[str, bool] = {}
         self._turns: defaultdict[str, float] = defaultdict(float)
@@ -116,9 +116,8 @@ class GlobalPlanner:
         slots = sum(instance.slots for instance, _ in members)
         chats = max(sum(load.contexts for load in loads), 1.0)
         if now >= self._compared.get(name, (-inf,))[0] + COMPARE_S:
-            costs = pooled([load.costs for load in loads if load.costs])
-            self._compared[name] = now, costs, _slow(loads) if self._options.weights else {}
-        _, costs, slow = self._compared[name]
+            self._compared[name] = now, pooled([load.costs for load in loads if load.costs])
+        _, costs = self._compared[name]
         plan = PoolPlan(
             costs=costs,
             slowness=max(fmean([load.slowness for load in loads]), 1.0),
@@ -128,7 +127,7 @@ class GlobalPlanner:
             chat_fill=sum(load.cache_fill for load in loads) / chats,
             chat_decode_s=sum(load.decode_s for load in loads) / chats,
             paced=self._paced.get(name, True),
-            slow=slow,
+            slow=_slow(loads) if self._options.weights else {},
             instances=len(members),
         )
         plan.short_reply_tokens = self._short_replies.get(name, plan.short_reply_tokens)

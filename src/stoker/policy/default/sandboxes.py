@@ -3,18 +3,15 @@ offered to a peer."""
 
 from collections import deque
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from itertools import islice
-from math import exp, log, sqrt
 
 from stoker.policy.base import BaseScheduler
-from stoker.policy.default.estimates import Mean
 from stoker.policy.default.options import Options
+from stoker.policy.default.paces import RunPace
 from stoker.policy.default.slots import Slots
 from stoker.policy.interface import Job, Setting
-from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import OK, Result
-from stoker.protocol.signals import Instance, Length, Load
+from stoker.protocol.signals import Directive, Instance, Length, Load
 
 SLACK = 0.15
 """The share of its turn's floor that an agent may lose before its calls are due."""
@@ -22,52 +19,6 @@ LEAD_MAX_S = 60.0
 """However much its turn has lost, a call passes none that was due this long before it came."""
 OFFERS_MAX = 3
 """A call is offered to so many peers in a tick, and moves so many times in all."""
-RATIO_MAX = 6.0
-"""Run times have a heavy tail, so none counts as more than this far from what was expected."""
-PACE_MIN_S = 0.1
-"""Shorter runs say more about the runtime than about the sandbox."""
-
-
-@dataclass(slots=True, eq=False)
-class _Run:
-    ratio: float = RATIO_MAX
-
-
-class Pace:
-    """Run times over what the hosts expected.
-
-    A run is scored at a time that is fixed when it starts. Scored at its end, a sandbox that gets
-    no new work would show only its longest runs, look slow, and so get no new work.
-    """
-
-    def __init__(self) -> None:
-        self._logs, self._squares = Mean(400), Mean(400)
-        self._due: KeyedHeap[_Run] = KeyedHeap()
-        self._running: dict[Job, _Run] = {}
-
-    def started(self, job: Job, now: float) -> None:
-        if job.hint.expected_s > PACE_MIN_S:
-            self._running[job] = run = _Run()
-            self._due.put(run, now + RATIO_MAX * job.hint.expected_s)
-
-    def ended(self, job: Job, service_s: float | None) -> None:
-        if (run := self._running.pop(job, None)) is None:
-            return
-        if service_s is None:
-            self._due.discard(run)
-        else:
-            run.ratio = max(1 / RATIO_MAX, min(service_s / job.hint.expected_s, RATIO_MAX))
-
-    def read(self, now: float) -> tuple[float, float]:
-        """The pace, and the factor of three standard errors."""
-        while self._due and self._due.peek()[0] <= now:
-            logged = log(self._due.pop().ratio)
-            self._logs.add(logged)
-            self._squares.add(logged * logged)
-        count, mean = self._logs.count, self._logs.value
-        if count < 8:
-            return 0.0, 1.0
-        return exp(mean), exp(3 * sqrt(max(self._squares.value - mean * mean, 0.05) / count))
 
 
 class SandboxScheduler(BaseScheduler):
@@ -79,7 +30,11 @@ class SandboxScheduler(BaseScheduler):
         self._slots = Slots(instance.slots, setting.weights)
         self._ready: deque[Job] = deque()
         self._unplaced: dict[Job, None] = {}
-        self._pace = Pace()
+        self._pace = RunPace()
+
+    def on_directive(self, directive: Directive, now: float) -> None:
+        if plan := directive.pools.get(self.instance.pool):
+            self._pace.probes.judged(plan.slow.get(self.instance.name, 1.0), now)
 
     def enqueue(self, job: Job, now: float) -> None:
         hint = job.hint
@@ -123,7 +78,8 @@ class SandboxScheduler(BaseScheduler):
             job.notes = None
         pace, doubt = self._pace.read(now)
         running = self.instance.slots - slots.free
-        return Load(self.instance.name, running, slots.queued, pace=pace, pace_doubt=doubt)
+        name, probes = self.instance.name, self._pace.probes.wanted(running + slots.queued)
+        return Load(name, running, slots.queued, pace=pace, pace_doubt=doubt, probes=probes)
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         if not (self._unplaced and self._options.migration):
