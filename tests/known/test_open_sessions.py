@@ -130,3 +130,14 @@ def test_a_timeout_in_a_wait_is_not_put_down_to_a_call_that_its_clean_up_cancels
         return await session.timeline()
 
     assert "aside" not in path(play(story))
+
+
+@known("a timer that is no sleep is taken for a timeout, which leaves one call to wait for")
+def test_a_wait_for_a_timer_is_not_put_down_to_the_only_open_call():
+    async def story(c):
+        session = await c.user.open("job", {"how": "background task and a timer"})
+        await asyncio.sleep(2)
+        await session.close()
+        return await session.timeline()
+
+    assert "aside" not in path(play(story))

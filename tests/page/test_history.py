@@ -67,6 +67,13 @@ async def job(how: str, ends: bool = True) -> None:
             task = asyncio.gather(aside(600))
             await asyncio.wait([work(5)])
             task.cancel()
+        case "background task and a timer" | "two in the background and a timer":
+            task, rung = asyncio.gather(aside(600)), asyncio.Event()
+            if how.startswith("two"):
+                work(600)
+            asyncio.get_running_loop().call_later(400, rung.set)
+            await rung.wait()
+            task.cancel()
         case "background and a wait":
             aside(600)
             await asyncio.wait([work(5)])
@@ -449,6 +456,16 @@ def test_a_timeline_says_so_when_nothing_shows_which_call_was_awaited(then):
     assert not path(timeline := play(story))
     assert [it.name for it in timeline.turn.futures if it.maybe_critical] == ["aside", "work"]
     assert "not known which" in timeline.turn.why
+
+
+def test_a_wait_that_a_timer_may_end_is_not_put_down_to_a_background_call():
+    async def story(c):
+        session = await c.user.open("job", {"how": "two in the background and a timer"})
+        await asyncio.sleep(2)
+        await session.close()
+        return await session.timeline()
+
+    assert "aside" not in path(play(story))
 
 
 @pytest.mark.parametrize("after_s", [22, 300])

@@ -126,7 +126,7 @@ class RunPace:
         self.probes = Probes()
         self._running: dict[Job, _Run] = {}
         self._watched: dict[tuple[str, bool], Job] = {}
-        """One tool and one method of each session, since a session's runs tend to be long together."""
+        """One tool and one method of each session, whose runs tend to be long together."""
         self._begin(0.0)
 
     def _begin(self, guess: float) -> None:
