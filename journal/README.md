@@ -29,6 +29,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 
 ## The scheduling policy
 
+- [Noticing that an instance has become slow, and that it has recovered](slow-instances.md)
 - [What the policy achieves, and what each mechanism is worth](policy-results.md)
 - [One price for each step](prices.md)
 - [Pausing agents after long calls](pauses.md)
