@@ -43,7 +43,7 @@ SOURCE = "".join(
     path.read_text(errors="ignore") for path in sorted(Path(os.__file__).parent.glob("*.py"))
 ).replace("<<", "")
 ONE_EVENT_A_TOKEN = (
-    "import runpy, stoker.standins.runner as runner; runner.STREAM_PIECES_MAX = 10**6;"
+    "import runpy, stoker.standins.runner as runner; runner.PIECE_TOKENS_MAX = 1;"
     "runpy.run_module('stoker.standins', run_name='__main__')"
 )
 

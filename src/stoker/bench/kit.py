@@ -12,9 +12,9 @@ from weakref import ref
 
 from msgspec import Struct
 
-from stoker.bench.records import Recorder, Seen
+from stoker.bench.records import GOES_ON, Recorder, Seen
 from stoker.standins.source import source
-from stoker.standins.spec import Record
+from stoker.standins.spec import CONTINUED, Record
 from stoker.standins.text import text
 
 MODEL_POOL = "coder"
@@ -114,14 +114,18 @@ class Kit:
         self.recorder.visits.add(step, value, event, self.wall())
 
     def record_made(self, tag: str, key: int, offset: int, at: float) -> None:
-        self.recorder.made.add(int(tag, 16), key ^ offset if offset else 0, at)
+        self.recorder.made.add(
+            int(tag.removesuffix(CONTINUED), 16), key ^ offset if offset else 0, at
+        )
 
     def record_model(self, record: Record) -> None:
         """For stand-in model servers. Requests that only warm a cache have no tag."""
-        step, instance = int(record.tag or "0", 16), instance_index(record.instance)
+        tag, goes_on, _ = record.tag.partition(CONTINUED)
+        step, instance = int(tag or "0", 16), instance_index(record.instance)
+        holder = GOES_ON if goes_on else 0
         if record.event == "started":
-            if record.tag:
-                self.recorder.starts.add(step, instance, 0, record.started_at)
+            if tag:
+                self.recorder.starts.add(step, instance, holder, record.started_at)
             return
         self.recorder.work.add(
             step,
@@ -137,7 +141,7 @@ class Kit:
             self.recorder.ends.add(
                 step,
                 instance,
-                0,
+                holder,
                 record.event == "finished",
                 record.prompt_tokens,
                 record.cached_tokens,

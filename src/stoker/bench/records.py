@@ -88,6 +88,8 @@ ENDS = RowLayout(
     },
 )
 """A step's body finished, or was aborted. `waited_s`: its time at a model server, less service."""
+GOES_ON = -1
+"""The `holder` of a request that went on with an interrupted reply."""
 
 WORK = RowLayout(
     "work",

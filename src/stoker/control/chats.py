@@ -56,7 +56,7 @@ class Chats:
 
     def __init__(self, instance: Instance) -> None:
         self._chats: OrderedDict[str, _RememberedChat] = OrderedDict()
-        tokens = max(instance.cache_tokens, instance.host_cache_tokens)
+        tokens = max(instance.cache_tokens, instance.host_cache_tokens, instance.store_tokens // 2)
         self._bytes_max = max(_BYTES_MIN, _BYTES_PER_CACHE_TOKEN * tokens)
         self.bytes = 0
 

@@ -4,11 +4,15 @@ from collections import Counter
 from collections.abc import Container, Iterator, Sequence
 from typing import cast
 
+from msgspec.structs import replace
+
 from stoker.control.backpressure import Backpressure
 from stoker.control.blame import SUSPECT_CRASHES
 from stoker.control.chats import Chats
+from stoker.control.continuing import count_whole
 from stoker.control.effects import (
     AbortJob,
+    InterruptJob,
     Outbox,
     Retain,
     SendMessage,
@@ -17,7 +21,16 @@ from stoker.control.effects import (
     StartJob,
     StartWarm,
 )
-from stoker.control.held import BLOCKED, FINISHED, OFFERED, QUEUED, RUNNING, HeldJob, fence_of
+from stoker.control.held import (
+    BLOCKED,
+    FINISHED,
+    OFFERED,
+    QUEUED,
+    RUNNING,
+    HeldJob,
+    begun_of,
+    fence_of,
+)
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
@@ -29,6 +42,7 @@ from stoker.protocol.outcomes import OK, Result, Suspicion
 from stoker.protocol.signals import Directive, Instance, Load
 from stoker.protocol.steps import (
     Advise,
+    BegunReply,
     ChatDelta,
     Done,
     Drop,
@@ -125,8 +139,8 @@ class Controller:
             self._send_result(step, now)
 
     def on_follow(self, follow: Follow) -> None:
-        if (step := self._steps.get(follow.key)) is None:
-            return
+        if (step := self._steps.get(follow.key)) is None or step.phase is OFFERED:
+            return  # The host asks again, of whoever holds it by then.
         step.run.watched = step.run.work.stream = True  # The second counts only until it starts.
         self._show_from(step, (follow.offset, follow.digest))
 
@@ -210,7 +224,26 @@ class Controller:
             step.large_bytes = result.size
             self._backpressure.keep(step)
         self._ended(step, result, now)
+        if step.made_tokens and (
+            begun := begun_of(run)
+        ):  # The scheduler saw only the last request.
+            count_whole(result.timing, begun)
         self._send_result(step, now)
+        self._advance(now)
+
+    def on_interrupted(self, run: Run, begun: BegunReply, now: float) -> None:
+        """Its request has ended in mid-reply, and all of `begun` has come to `on_text`."""
+        if (step := self._running(run)) is None:
+            return
+        assert isinstance(run.work, ChatDelta)
+        self._counters["replies_interrupted"] += 1
+        self._ended(step, None, now)
+        served_s = now - step.since_s
+        begun.service_s = served_s + (run.work.begun.service_s if run.work.begun else 0.0)
+        step.run = replace(run, work=replace(run.work, begun=begun))
+        step.phase, step.made_tokens = QUEUED, len(begun.tokens)
+        step.arrived_s += served_s
+        self._scheduler.enqueue(step, now)
         self._advance(now)
 
     def on_refused(self, run: Run, reply: type[Need | Returned], now: float) -> None:
@@ -240,6 +273,12 @@ class Controller:
         had_text, step.text = step.text is not None and step.text.end != START, None
         if had_text or run.tries > 1 or run.attempt == COPY_ATTEMPT:
             self.on_text(run, "")
+
+    def plain_text(self, run: Run) -> str:
+        """All that a running step has streamed, if none of that is reasoning or a tool call."""
+        step = self._running(run)
+        parts = step.text.parts() if step and step.text and step.text.start == START else []
+        return parts[0] if len(parts) == 1 and isinstance(parts[0], str) else ""
 
     def on_trial(self, run: Run, if_lost: Suspicion, waits: bool = False) -> None:
         if (step := self._running(run)) is not None:
@@ -377,6 +416,7 @@ class Controller:
                 return None
             step = HeldJob(run.key, run.session, self.instance.pool, run.hint, now, movable)
             step.chat, step.transcript = work.chat, transcript
+            step.made_tokens = len(work.begun.tokens) if work.begun else 0
         else:
             step = HeldJob(run.key, run.session, work.name, run.hint, now, movable)
         step.text = None
@@ -492,7 +532,10 @@ class Controller:
                 continue
             step.phase, step.since_s = RUNNING, now
             messages = _NO_MESSAGES if step.transcript is None else step.transcript.messages
-            outbox.append(StartJob(step.run, messages, step.engine_priority))
+            start = StartJob(step.run, messages, step.engine_priority)
+            if step.interruptible or step.made_tokens:
+                _prepare_to_move(step, start)
+            outbox.append(start)
         for step in unleased:
             scheduler.enqueue(step, now)
         if orders := scheduler.orders(now):
@@ -509,8 +552,10 @@ class Controller:
         """The offer of a step that may not move is declined on the spot."""
         for job, peer in offers:
             step = cast(HeldJob, job)
-            assert step.phase is QUEUED
-            if step.movable:
+            assert step.phase in (QUEUED, RUNNING)
+            if step.phase is RUNNING:
+                self._outbox.append(InterruptJob(step.run))
+            elif step.movable:
                 offer = self.mover.offer(step, peer, self._owners, now)
                 self._outbox.append(SendMessage(self.mover.addresses[peer], offer))
             else:
@@ -541,3 +586,13 @@ class Controller:
         in_use = [s.transcript for s in steps if s.transcript is not None and s.phase != FINISHED]
         assert len({id(transcript) for transcript in in_use}) == len(in_use)
         self._chats.check_invariants()
+
+
+def _prepare_to_move(step: HeldJob, start: StartJob) -> None:
+    run, work = step.run, step.run.work
+    assert isinstance(work, ChatDelta)
+    is_plain = not (work.verbatim or work.suspicion) and run.timeout_s is None
+    start.interruptible = step.interruptible and step.movable and is_plain
+    if work.begun and step.text is None:
+        step.text = LiveText()
+        step.text.append(work.begun.text)

@@ -24,10 +24,13 @@ from stoker.control.blame import (
     wait_s,
 )
 from stoker.control.chats import cut_text
+from stoker.control.continuing import check_exact, go_on, may_be_interrupted
 from stoker.control.controller import Controller
 from stoker.control.effects import StartJob, StartWarm
 from stoker.control.executors import (
     Completion,
+    ContinuingEngine,
+    ListedTokens,
     ModelServer,
     RemoteEngine,
     TokenEngine,
@@ -41,7 +44,7 @@ from stoker.protocol import stored
 from stoker.protocol.deltas import Delta
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
-from stoker.protocol.steps import ChatDelta, Run
+from stoker.protocol.steps import BegunReply, ChatDelta, Run
 
 log = logging.getLogger(__name__)
 
@@ -88,6 +91,7 @@ class EngineDriver:
         self.engine = engine
         self._remote = engine if isinstance(engine, RemoteEngine) else None
         self._by_tokens = engine if isinstance(engine, TokenEngine) else None
+        self._continuing = engine if isinstance(engine, ContinuingEngine) else None
         self._name = name
         self._board = board
         self._tasks = tasks
@@ -136,7 +140,10 @@ class EngineDriver:
             run.timeout_s, None, prompt.salt_optional, verbatim=prompt.verbatim,
             may_move=run.tries == 1 and bool(self._board.controllers[self._name].mover.loads),
         )  # fmt: skip
-        if prompt.stream:
+        is_listed = bool(start.interruptible or prompt.begun) and self._can_interrupt(prompt)
+        if is_listed:
+            completion = replace(completion, listed=ListedTokens())
+        if prompt.stream or is_listed or prompt.begun:
             completion = self._with_listeners(completion, run)
         suspicion, now = prompt.suspicion or CLEAN, self._now()
         reply: Awaitable[Result]
@@ -153,6 +160,8 @@ class EngineDriver:
             complete: Complete = self.engine.complete
             if run.attempt == COPY_ATTEMPT:
                 complete = self._complete_copy
+            elif prompt.begun is not None:
+                complete = partial(self._go_on, run, prompt.begun)
             elif prompt.suspicion is not None:
                 complete = partial(self._complete_once_noted, run, complete)
             reply, sent_s = complete(completion), now
@@ -165,7 +174,7 @@ class EngineDriver:
             reply = asyncio.ensure_future(reply)
         reply.add_done_callback(partial(self._on_reply, run))
         request = SentRequest(run, completion, reply, suspicion, now, sent_s, Silence(sent_s))
-        self._requests[run.key] = request
+        self._requests[run.key], request.heard = request, prompt.begun is not None
         if prompt.suspicion is not None:
             self._watched[run.key] = request
             self._tell_if_lost(request, now)
@@ -187,6 +196,53 @@ class EngineDriver:
         if request.silence.copies:
             self._hung_s = self._now()
             self._stalls.on_lost(request.silence, self._hung_s)
+
+    def interrupt(self, run: Run) -> None:
+        request = self._requests.get(run.key)
+        if request is None or request.run is not run or request.withheld is not None:
+            return
+        listed = request.completion.listed
+        if listed and (text := self._board.controllers[self._name].plain_text(run)):
+            request.withheld, listed = [], replace(listed, tokens=listed.tokens[:])
+            self._tasks.create_task(self._interrupt(request, request.withheld, text, listed))
+
+    async def _interrupt(
+        self, request: SentRequest, withheld: list[Delta], text: str, listed: ListedTokens
+    ) -> None:
+        """The request runs on until its text is known to be exact, so a failure loses nothing."""
+        assert self._continuing is not None
+        run, begun = request.run, None
+        try:
+            begun = await check_exact(self._continuing, request.completion, text, listed)
+        except Exception:
+            self._errors.report(f"moving a reply from {self._name}", "it stays there")
+        if self._requests.get(run.key) is not request or request.withheld is not withheld:
+            return
+        if begun is None or request.reply.done() or request.checked or request.peers:
+            self._board.counters["replies_inexact"] += begun is None
+            self._pass_on_withheld(request)
+        else:
+            self.abort(run)
+            self._board.controllers[self._name].on_interrupted(run, begun, self._now())
+        self._flush()
+
+    def _pass_on_withheld(self, request: SentRequest) -> None:
+        withheld, request.withheld = request.withheld or (), None
+        for delta in withheld:
+            self._board.controllers[self._name].on_text(request.run, delta)
+
+    def _can_interrupt(self, prompt: ChatDelta) -> bool:
+        engine, options = self._continuing, prompt.options
+        return engine is not None and may_be_interrupted(options) and engine.can_interrupt(options)
+
+    async def _go_on(self, run: Run, begun: BegunReply, whole: Completion) -> Result:
+        if self._continuing and (result := await go_on(self._continuing, whole, begun)):
+            return result
+        self._board.counters["replies_begun_anew"] += 1
+        self._on_reset(run)
+        if whole.listed:
+            whole.listed.earlier = []
+        return await self.engine.complete(whole)
 
     def stop(self) -> None:
         while self._requests:
@@ -306,6 +362,8 @@ class EngineDriver:
 
     def _finish(self, request: SentRequest, result: Result) -> None:
         now, controller = self._now(), self._board.controllers[self._name]
+        if request.withheld:
+            self._pass_on_withheld(request)
         if result.status is OK:
             self._stalls.on_output(request.silence, bool(self._requests), now)
             if self._soundness:
@@ -367,12 +425,16 @@ class EngineDriver:
             if request.copy is not None:  # If that ended first, it would cut this stream.
                 request.copy.cancel()
                 request.copy = None
+            if request.withheld is not None:
+                return request.withheld.append(text)
         if text != "":
             self._board.controllers[self._name].on_text(run, text)
             if run.watched:
                 (self._flush if is_first else self._flush_soon)()
 
     def _on_reset(self, run: Run) -> None:
+        if request := self._requests.get(run.key):
+            request.withheld = None
         self._board.controllers[self._name].on_text_withdrawn(run)
         self._flush()
 

@@ -24,6 +24,13 @@ class StartJob(Struct, gc=False):
     messages: list[bytes]
     """A model step's whole prompt. It changes once the step has finished or is aborted."""
     priority: int
+    interruptible: bool = False
+
+
+class InterruptJob(Struct, gc=False):
+    """If its reply can go on elsewhere, end the request and call `on_interrupted`."""
+
+    run: Run
 
 
 class AbortJob(Struct, gc=False):
@@ -49,5 +56,5 @@ class SetAlarm(Struct, gc=False):
     at_s: float
 
 
-Effect = SendMessage | SendText | StartJob | AbortJob | Retain | StartWarm | SetAlarm
+Effect = SendMessage | SendText | StartJob | InterruptJob | AbortJob | Retain | StartWarm | SetAlarm
 Outbox = deque[Effect]

@@ -14,6 +14,15 @@ from stoker.protocol.signals import Instance
 from stoker.protocol.steps import BlobShares, Discard, Release, Run
 
 
+class ListedTokens(Struct):
+    """The ids of a reply's tokens so far, as its stream has listed them."""
+
+    tokens: list[int] = []
+    prompt_tokens: int = 0
+    earlier: list[int] = []
+    """Those of earlier requests, which end this one's prompt."""
+
+
 class Completion(Struct, frozen=True):
     chat: str
     messages: Sequence[bytes]
@@ -38,6 +47,8 @@ class Completion(Struct, frozen=True):
     """With this, a stream's pieces may be gathered, and for longer while it says False."""
     owner: str = ""
     """The host that its text goes to. The streams of one host are read together."""
+    listed: ListedTokens | None = None
+    """The reply may be interrupted, so a `ContinuingEngine` keeps this up to date."""
 
 
 class ModelServer(Protocol):
@@ -62,6 +73,18 @@ class TokenEngine(Protocol):
 
     async def prefill(self, completion: Completion, digest: int, tokens: int) -> Result | None:
         """Compute the first `tokens` of the prompt that `digest` names. None: send it as text."""
+
+
+@runtime_checkable
+class ContinuingEngine(ModelServer, Protocol):
+    """What an engine adds that goes on with an assistant's last message, if it is asked to."""
+
+    def can_interrupt(self, options: bytes) -> bool:
+        """Whether it would stream such a call, and list its tokens."""
+
+    async def tokenize(self, completion: Completion) -> list[int] | None: ...
+    async def detokenize(self, tokens: list[int]) -> str | None:
+        """Both give None if they fail."""
 
 
 @runtime_checkable

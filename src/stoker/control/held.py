@@ -5,6 +5,7 @@
             v  | declined
            OFFERED -> (accepted: Moved; no answer: Returned)
 
+A RUNNING step whose reply is interrupted is QUEUED again, with what it has written.
 A step that backpressure keeps from starting is BLOCKED, and later QUEUED again.
 A Drop ends it in any phase.
 """
@@ -14,7 +15,7 @@ from typing import Final
 from stoker.policy.interface import Job
 from stoker.protocol.live import LiveText
 from stoker.protocol.outcomes import Result
-from stoker.protocol.steps import Invoke, Run
+from stoker.protocol.steps import BegunReply, ChatDelta, Invoke, Run
 
 QUEUED: Final = "queued"
 BLOCKED: Final = "blocked"
@@ -57,6 +58,10 @@ class HeldJob(Job):
     told_epoch: int
     repeats: int
     warmed_s: float
+
+
+def begun_of(run: Run) -> BegunReply | None:
+    return run.work.begun if type(run.work) is ChatDelta else None
 
 
 def fence_of(run: Run) -> int:

@@ -52,6 +52,7 @@ class Mover:
         offer = self._write(step, peer, owners, 0.0)
         assert isinstance(offer.run.work, ChatDelta)
         offer.run.attempt, offer.run.work.stream = COPY_ATTEMPT, False
+        offer.run.work.begun = None
         return offer
 
     def _write(self, step: HeldJob, peer: str, owners: Owners, queued_s: float) -> Offer:

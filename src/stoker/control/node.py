@@ -13,6 +13,7 @@ from stoker.control.added import AddedEngines, OpenEngine
 from stoker.control.driver import EngineDriver
 from stoker.control.effects import (
     AbortJob,
+    InterruptJob,
     Retain,
     SendMessage,
     SendText,
@@ -339,6 +340,9 @@ class InstanceNode:
                 else:
                     assert self._sandboxes is not None
                     self._sandboxes.abort(effect.run)
+            elif type(effect) is InterruptJob:
+                if driver := self._drivers.get(effect.run.instance):
+                    self._guard(effect.run.instance, driver.interrupt, effect.run)
             elif type(effect) is Retain:
                 order = self._drivers[effect.instance].engine.order
                 self._guard(effect.instance, order, effect.orders)

@@ -8,6 +8,7 @@ from msgspec import Struct
 from stoker.control.blame import SUSPECT_CRASHES
 from stoker.control.executors import Completion
 from stoker.control.stalls import Silence
+from stoker.protocol.deltas import Delta
 from stoker.protocol.outcomes import Result, Suspicion
 from stoker.protocol.steps import Run
 
@@ -29,6 +30,8 @@ class SentRequest(Struct, gc=False):
     """The peers that have been sent a copy."""
     noted: asyncio.Event | None = None
     """While the engine waits for the ledger to know of this attempt."""
+    withheld: list[Delta] | None = None
+    """The pieces that have come since it was asked to stop, while that is being looked into."""
     checked: bool = False
     """It has failed, and `reply` adds whether the server is to blame."""
 

@@ -4,7 +4,7 @@ It is a future and some callbacks: a task for each request cost a fifth of a con
 """
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from functools import partial
 from math import inf
 from typing import Any, Protocol
@@ -38,6 +38,7 @@ from stoker.engines.failures import (
 )
 from stoker.engines.gulps import Pace
 from stoker.engines.http import Exchange, HttpResponse, ReplyTooLarge
+from stoker.engines.listing import noting_tokens
 from stoker.engines.repairs import Repairs
 from stoker.engines.replies import ReplyReader
 from stoker.engines.toolcalls import with_cut_marked
@@ -189,9 +190,12 @@ class ChatCall(asyncio.Future[Result]):
         self._start_timer()
         self._sent_name = adapter.model_name
         self._salted = not completion.cache_salt or adapter.salts(self._quirks)
-        feed = pace = None
+        feed: Callable[[bytes], bool] | None = None
+        pace = None
         if reply:
             feed = partial(self._feed, reply) if adapter.doubts_model else reply.feed_events
+            if completion.listed is not None:
+                feed = noting_tokens(feed, completion.listed)
             pace = completion.is_watched and Pace(completion.owner, completion.is_watched)
         self._exchange = Exchange(self._on_outcome, feed, pace)
         self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)

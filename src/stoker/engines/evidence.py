@@ -133,7 +133,7 @@ class _SGLang(StreamEvidence, frozen=True):
     async def proves(self, tally: TokenTally, result: Result, options: bytes, post: Post) -> bool:
         tokens = {"tokens": tally.output_ids}
         if not (
-            tally.output_ids and (made := await _ask(post, "detokenize", tokens, _EvidenceText))
+            tally.output_ids and (made := await ask(post, "detokenize", tokens, _EvidenceText))
         ):
             return super().covers(options) and await super().proves(tally, result, options, post)
         text = made.text
@@ -158,7 +158,7 @@ class _SGLang(StreamEvidence, frozen=True):
         offered = offered_tools(options).items()
         tools = [{"function": {"name": name, "parameters": schema}} for name, schema in offered]
         asked = {"text": text, "tools": tools, "tool_call_parser": self.tool_parser}
-        if (parsed := await _ask(post, "parse_function_call", asked, _Parsed)) is None:
+        if (parsed := await ask(post, "parse_function_call", asked, _Parsed)) is None:
             return False
         made = [_plain(call.name, call.parameters) for call in parsed.calls]
         got = [_plain(call.function.name, call.function.arguments) for call in message.tool_calls]
@@ -182,7 +182,7 @@ class _LlamaCpp(StreamEvidence, frozen=True):
         if not (leaps := list(dict.fromkeys(tally.leaps))):
             return True
         asked = {"content": "\n".join(said for said, _ in leaps), "with_pieces": True}
-        split = await _ask(post, "tokenize", asked, _Tokens) or _Tokens([])
+        split = await ask(post, "tokenize", asked, _Tokens) or _Tokens([])
         runs = groupby(isinstance(token.piece, list) for token in split.tokens)
         return [len([*run]) for partial, run in runs if partial] == [added for _, added in leaps]
 
@@ -203,7 +203,7 @@ def evidence_of(
     return _LlamaCpp() if engine == LLAMACPP else None
 
 
-async def _ask(post: Post, path: str, body: object, kind: type[T]) -> T | None:
+async def ask(post: Post, path: str, body: object, kind: type[T]) -> T | None:
     try:
         async with asyncio.timeout(TOKENIZER_TIMEOUT_S):
             return msgspec.json.decode(await post(path, body), type=kind)

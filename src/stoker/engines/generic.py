@@ -151,6 +151,7 @@ class OpenAIEngine(ProbedServer):
             fields |= evidence.fields
             # An older vLLM leaves out the tokens that its parsers take, so they would not add up.
             lists = evidence.lists_tokens and (evidence.covers_parts or not self._trusts_streams)
+        lists |= stream and completion.listed is not None
         if lists and TOKEN_IDS not in quirks:
             fields[TOKEN_IDS] = True
         dropped = NO_SALT in quirks and completion.salt_optional

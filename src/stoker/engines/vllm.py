@@ -1,15 +1,20 @@
 """vLLM: priority, a cache salt, prompts of token ids, and the caches' sizes from its metrics."""
 
+import asyncio
+
+from msgspec import Struct
 from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
+from stoker.engines.aborts import TOKEN_IDS
 from stoker.engines.deltas import Fields
+from stoker.engines.evidence import ask
 from stoker.engines.failures import ENGINE_DOWN, SERVER_ERROR, EngineError
 from stoker.engines.generic import OpenAIEngine, int32
 from stoker.engines.probing import HEALTH, Activity, Cache
 from stoker.engines.releases import VLLM_SALTS_IDS_SINCE, at_least, vllm_takes_salt
-from stoker.engines.token_ids import TokenIdEngine
+from stoker.engines.token_ids import TokenIdEngine, is_text, tokenize_request
 
 _CACHE_INFO, _OFFLOAD_INFO = "vllm:cache_config_info", "vllm:kv_offload_config_info"
 _PROGRESS = (
@@ -21,6 +26,14 @@ _PROGRESS = (
 _REQUESTS = ("vllm:num_requests_running", "vllm:num_requests_waiting")
 _NO_PRIORITY = "priority scheduling"
 """Some versions reject a priority unless started with `--scheduling-policy priority`."""
+
+
+class _Tokens(Struct):
+    tokens: list[int]
+
+
+class _Detokenized(Struct):
+    prompt: str
 
 
 class VllmEngine(TokenIdEngine):
@@ -95,6 +108,22 @@ class VllmEngine(TokenIdEngine):
         version = await self._read_version()
         self._note_version(version, vllm_takes_salt(version, self._weights))
         self.endings.note_vllm(version)
+
+    def can_interrupt(self, options: bytes) -> bool:
+        now = asyncio.get_running_loop().time()
+        return TOKEN_IDS not in self.quirks and self.may_stream(options, now)
+
+    async def tokenize(self, completion: Completion) -> list[int] | None:
+        if not is_text(completion.messages):
+            return None
+        request = tokenize_request(completion.messages, completion.options)
+        found = await ask(self.post, "tokenize", {"model": self._model.name, **request}, _Tokens)
+        return found.tokens if found else None
+
+    async def detokenize(self, tokens: list[int]) -> str | None:
+        request = {"model": self._model.name, "tokens": tokens}
+        found = await ask(self.post, "detokenize", request, _Detokenized)
+        return found.prompt if found else None
 
     def _headers(self, completion: Completion) -> bytes:
         rank = self._rank(completion)

@@ -178,6 +178,10 @@ class Job:
     engine_priority: int = 0
     """The scheduler may set this for engines that order their queue. Lowest goes first."""
     notes: Any = None
+    interruptible: bool = False
+    """The scheduler sets this as a chat's job starts, if it may later want to move its reply."""
+    made_tokens: int = 0
+    """Those of its reply that were decoded before it was last interrupted."""
 
 
 class Rank(NamedTuple):
@@ -240,7 +244,8 @@ class Scheduler(Protocol):
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         """Take movable jobs out of the queue, each for a peer. Polled after `orders`. A declined
-        job is enqueued again."""
+        job is enqueued again. A running job that is `interruptible` may be named too. If its reply
+        can be interrupted, it is then `finished` with no result, and enqueued again."""
 
     def accepts(self, job: Job, now: float) -> bool: ...
 

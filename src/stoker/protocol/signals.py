@@ -62,6 +62,9 @@ class Outlook(Struct, array_like=True, gc=False):
     """The part of its prompt that a shared store should have."""
     quoted: float = 0.0
     """What it was expected to cost on the server that it was sent to."""
+    shared_k: float = 0.0
+    known_k: float = 0.0
+    """The parts of its prompt that other chats, and that any steps, have brought to the store."""
 
 
 class Hint(Struct, array_like=True, gc=False):
@@ -151,6 +154,9 @@ class Load(Struct, array_like=True, gc=False):
     """The sum of the prices of its running and queued steps."""
     probes: int = 0
     """Though it is slow, send it steps until it has this many, to show whether it still is."""
+    stored_k: float = 0.0
+    kept_k: float = 0.0
+    """What its chats take of a shared store, and the part of that which it refreshes."""
 
 
 class Tally(Struct):
@@ -283,6 +289,10 @@ class PoolPlan(Struct):
     """The mean of `Load.price`."""
     shared: bool = False
     """Its servers share a store, so a chat can change server and keep its context."""
+    store_age_s: float = UNLIMITED
+    """How long that store keeps a context that nobody uses."""
+    least_worth: float = 0.0
+    """A context that is worth more is refreshed before then."""
 
 
 class Summary(Struct):

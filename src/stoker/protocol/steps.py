@@ -16,6 +16,16 @@ class Wire(Struct, array_like=True, gc=False, tag=True):
     """The base of everything that nodes send."""
 
 
+class BegunReply(Wire):
+    """The start of a reply that was interrupted, to go on at another server."""
+
+    text: str
+    tokens: list[int]
+    """They are exactly what `text` becomes when it is sent back as the start of the reply."""
+    prompt_tokens: int
+    service_s: float = 0.0
+
+
 class ChatDelta(Wire, tag="Prompt"):
     """A chat, as the messages that follow its first `base_count`, whose digest is `base_digest`."""
 
@@ -34,6 +44,8 @@ class ChatDelta(Wire, tag="Prompt"):
     """A gateway client wrote the messages, and gets the reply as it is."""
     source: str = ""
     """If the base is not the chat's own: the chat of the same session that has it."""
+    begun: BegunReply | None = None
+    """Only controllers know of it. A step that its host sends again begins anew."""
 
 
 class Target(Wire):

@@ -6,7 +6,7 @@ from bisect import bisect_right
 from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import takewhile
 from operator import eq
 from typing import Any
@@ -14,17 +14,24 @@ from typing import Any
 import msgspec
 
 from stoker.config import InstanceConfig
-from stoker.control.executors import Completion
+from stoker.control.executors import Completion, ListedTokens
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.deltas import Delta, ToolDelta
 from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, Timing, failed
 from stoker.protocol.signals import Instance
 from stoker.standins.core import FINISHED, EngineCore
-from stoker.standins.generation import PromptText, SamplingOptions, TextGeneration, TextMessage
+from stoker.standins.generation import (
+    PromptText,
+    SamplingOptions,
+    TextGeneration,
+    TextMessage,
+    begun_in,
+)
 from stoker.standins.pacing import OnMade, Pacer
-from stoker.standins.runner import CoreDriver
+from stoker.standins.runner import STREAM_PIECES, CoreDriver
 from stoker.standins.spec import ModelSpec, Record
 from stoker.standins.tiers import Tier
+from stoker.standins.tokens import text_of, token_ids
 
 _CHAT_BYTES_PER_CACHE_BYTE = 4
 _CHAT_OVERHEAD_BYTES = 1024
@@ -209,16 +216,19 @@ class StandinEngine:
         )
 
     def complete(self, completion: Completion) -> Awaitable[Result]:
-        chat = self._chats.take(completion.chat, completion.cache_salt)
+        chat, begun = self._chats.take(completion.chat, completion.cache_salt), None
         try:
             last, options = chat.become(completion.messages), _decode_options(completion.options)
+            if options.continue_final_message:
+                begun = begun_in(_contents(completion), options)
         except msgspec.DecodeError as error:
             return _refuse("BadRequest", str(error))
-        generation = TextGeneration(chat, last, options, self._spec, completion.priority, chat.name)
+        spec, priority = self._spec, completion.priority
+        generation = TextGeneration(chat, last, options, spec, priority, chat.name, begun)
         if refusal := self._runner.refusal(generation):
             return _refuse("ContextTooLong", refusal)
         if completion.on_text:
-            return self._stream(chat, generation, completion.on_text, completion.timeout_s)
+            return self._stream(chat, generation, completion.on_text, completion)
         call = _StandinCall(loop=self._loop)
         call.start(self, chat, generation, completion.timeout_s)
         return call
@@ -228,7 +238,7 @@ class StandinEngine:
         if not spec.takes_ids:
             return None
         try:
-            text = b"".join(_decode_message(message).encoded() for message in completion.messages)
+            text = b"".join(_contents(completion))
         except msgspec.DecodeError:
             return None
         await asyncio.sleep(self._tokenizer.delay_s(digest, spec.tokens_in(len(text))))
@@ -247,6 +257,22 @@ class StandinEngine:
         finally:
             self._runner.leave(generation)
         return Result(_OK, b"", _counts(generation))
+
+    def can_interrupt(self, options: bytes) -> bool:
+        return self._spec.engine == "batched" and self._spec.takes_ids
+
+    async def tokenize(self, completion: Completion) -> list[int] | None:
+        """Each message begins a token."""
+        *prompt, begun = _contents(completion)
+        spec = self._spec
+        tokens = [0] * spec.tokens_in(sum(map(len, prompt))) + token_ids(
+            begun, spec.bytes_per_token
+        )
+        await asyncio.sleep(spec.delay_ms(len(tokens)) * spec.time_factor / 1000)
+        return tokens
+
+    async def detokenize(self, tokens: list[int]) -> str | None:
+        return text_of(tokens).decode(errors="replace")
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         for order in orders:
@@ -271,20 +297,32 @@ class StandinEngine:
         chat: _ReadPrompt,
         generation: TextGeneration,
         on_text: Callable[[Delta], None],
-        timeout_s: float | None,
+        completion: Completion,
     ) -> Result:
-        tell = self._tell_tokens if self._spec.by_token else self._tell_pieces
+        timeout_s, pieces = completion.timeout_s, STREAM_PIECES
+        if (listed := completion.listed) is not None:
+            listed.tokens, listed.prompt_tokens = [], generation.prompt_tokens
+            on_text = partial(self._list, listed, on_text)
+            pieces = pieces if completion.is_watched and completion.is_watched() else 1
         try:
             async with asyncio.timeout(timeout_s):
-                await tell(generation, on_text)
+                if self._spec.by_token:
+                    await self._tell_tokens(generation, on_text)
+                else:
+                    await self._tell_pieces(generation, on_text, pieces)
         except TimeoutError:
             return _timed_out(timeout_s)
         return self._answer(chat, generation)
 
+    def _list(self, listed: ListedTokens, on_text: Callable[[Delta], None], delta: Delta) -> None:
+        if isinstance(delta, str):
+            listed.tokens += token_ids(delta.encode(), self._spec.bytes_per_token)
+        on_text(delta)
+
     async def _tell_pieces(
-        self, generation: TextGeneration, on_text: Callable[[Delta], None]
+        self, generation: TextGeneration, on_text: Callable[[Delta], None], count: int
     ) -> None:
-        async with aclosing(self._runner.stream(generation)) as pieces:
+        async with aclosing(self._runner.stream(generation, count)) as pieces:
             async for piece in pieces:
                 on_text(piece)
 
@@ -302,6 +340,10 @@ class StandinEngine:
         chat.end_with(value)
         self._chats.keep(chat)
         return Result(_OK, value, _counts(generation), finish_reason=generation.finish_reason)
+
+
+def _contents(completion: Completion) -> list[bytes]:
+    return [_decode_message(message).encoded() for message in completion.messages]
 
 
 def _counts(generation: TextGeneration) -> Timing:

@@ -2,7 +2,7 @@
 
 from array import array
 from collections.abc import MutableSequence, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec import Raw, Struct
@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from stoker.standins.core import EngineRequest
 from stoker.standins.samples import sample_json
-from stoker.standins.spec import ModelSpec
+from stoker.standins.spec import CONTINUED, ModelSpec
 from stoker.standins.text import Instruction, absorb, find_instruction, written
 
 REPLY_TOKENS_DEFAULT = 24
@@ -64,6 +64,7 @@ class SamplingOptions(Struct, gc=False, kw_only=True):
     max_completion_tokens: int | None = None
     response_format: dict[str, Any] | None = None
     tools: list[Raw] | None = None
+    continue_final_message: bool = False
 
 
 def name_blocks(names: MutableSequence[int], rest: bytes, salt: int, block_bytes: int) -> None:
@@ -132,8 +133,27 @@ class PromptText:
         return absorb(self._rest, self.states[-1] if self.states else 0)
 
 
+class Begun(NamedTuple):
+    """The start of a reply, which its request has brought along."""
+
+    text: bytes
+    state: int
+    """At the end of the prompt before it."""
+    asked: bytes
+    """That prompt's last message."""
+
+
+def begun_in(contents: Sequence[bytes], options: SamplingOptions) -> Begun | None:
+    if not options.continue_final_message or len(contents) < 2:
+        return None
+    return Begun(contents[-1], absorb(b"".join(contents[:-1])), contents[-2])
+
+
 class TextGeneration(EngineRequest):
-    __slots__ = ("_prompt", "_sample", "_spec", "content_tokens", "finish_reason", "reply", "tool")
+    __slots__ = (
+        "_begun", "_prompt", "_sample", "_spec", "_whole_tokens", "content_tokens", "finish_reason",
+        "reply", "tool",
+    )  # fmt: skip
 
     def __init__(
         self,
@@ -143,9 +163,14 @@ class TextGeneration(EngineRequest):
         spec: ModelSpec,
         priority: int,
         context: str | None,
+        begun: Begun | None = None,
     ) -> None:
-        told = find_instruction(last_message) or _UNTOLD
-        wanted, tag = told.reply_tokens, told.tag
+        told = find_instruction(begun.asked if begun else last_message) or _UNTOLD
+        wanted, tag, made = told.reply_tokens, told.tag, 0
+        self._begun, self._whole_tokens = begun, wanted
+        if begun:
+            made = spec.tokens_in(len(begun.text))
+            wanted, tag = max(wanted - made, 1), tag and tag + CONTINUED
         self._sample = sample_json(options.response_format) if options.response_format else None
         if self._sample is not None:
             wanted = spec.tokens_in(len(self._sample))
@@ -158,7 +183,8 @@ class TextGeneration(EngineRequest):
         offered = options.tools or []
         if told.tool is not None and told.tool < len(offered) and self.finish_reason == "stop":
             self.tool = msgspec.json.decode(offered[told.tool], type=_Tool).function.name
-            self.finish_reason, self.content_tokens = "tool_calls", int(wanted * _CONTENT_SHARE)
+            self.finish_reason = "tool_calls"
+            self.content_tokens = max(int((made + wanted) * _CONTENT_SHARE) - made, 0)
         EngineRequest.__init__(
             self, prompt.names, spec.tokens_in(prompt.size), wanted, priority, context
         )
@@ -168,7 +194,9 @@ class TextGeneration(EngineRequest):
 
     @property
     def call_id(self) -> str:
-        return f"call_{xxh3_64_intdigest(self.reply.encode(), self.prompt_tokens):016x}"
+        begun = self._begun.text if self._begun else b""
+        prompt_tokens = self.prompt_tokens - self._spec.tokens_in(len(begun))
+        return f"call_{xxh3_64_intdigest(begun + self.reply.encode(), prompt_tokens):016x}"
 
     def message(self) -> dict[str, Any]:
         if not self.tool:
@@ -203,7 +231,9 @@ class TextGeneration(EngineRequest):
     def compute(self, cached: Sequence[int], blocks: int) -> Sequence[int]:
         prompt, size = self._prompt, self._spec.bytes_per_token
         prompt.resume(cached, blocks)
-        if self._sample is None:
+        if self._begun:
+            self.reply = self._rest(self._begun, prompt.final_state())
+        elif self._sample is None:
             self.reply = written(
                 prompt.final_state(), self.reply_tokens, size, self._spec.source_text
             )
@@ -212,6 +242,16 @@ class TextGeneration(EngineRequest):
         prompt.add(self.reply.encode())
         prompt.absorb_blocks()
         return prompt.states
+
+    def _rest(self, begun: Begun, state: int) -> str:
+        """What the first request would have gone on to write, if the cache and `begun` are right.
+        Otherwise it is another text."""
+        size, as_source = self._spec.bytes_per_token, self._spec.source_text
+        whole = written(begun.state, self._whole_tokens, size, as_source).encode()
+        rest = whole[len(begun.text) :][: self.reply_tokens * size]
+        if rest and whole.startswith(begun.text) and state == absorb(begun.text, begun.state):
+            return rest.decode()
+        return written(state, self.reply_tokens, size, as_source)
 
 
 def arguments_of(text: str) -> str:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import struct
 import time
 from collections.abc import Callable
 from contextlib import aclosing
@@ -14,11 +13,18 @@ from msgspec import Meta, Struct
 
 from stoker.standins.core import RequestPhase
 from stoker.standins.events import EventStream
-from stoker.standins.generation import PromptText, SamplingOptions, TextGeneration, TextMessage
+from stoker.standins.generation import (
+    PromptText,
+    SamplingOptions,
+    TextGeneration,
+    TextMessage,
+    begun_in,
+)
 from stoker.standins.http import TEXT, ServerConnection
 from stoker.standins.pacing import OnMade, Pacer
 from stoker.standins.runner import CoreDriver
 from stoker.standins.spec import ID_BYTES
+from stoker.standins.tokens import text_of, token_ids
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +32,7 @@ MODEL = "standin"
 VLLM_VERSION = "0.36.0"
 """The release whose scheduler a batched server follows."""
 
+_TokenId = Annotated[int, Meta(ge=0, lt=1 << 8 * ID_BYTES)]
 Ranks = dict[str, float | None]
 """A rank for each context. `null` releases it."""
 
@@ -52,12 +59,16 @@ class _ChatRequest(_CompletionRequest, gc=False, kw_only=True):
 
 
 class _TextRequest(_CompletionRequest, gc=False, kw_only=True):
-    prompt: str | list[Annotated[int, Meta(ge=0, lt=1 << 8 * ID_BYTES)]]
+    prompt: str | list[_TokenId]
 
 
 class _TokenizeRequest(Struct, gc=False):
     prompt: str = ""
     messages: list[TextMessage] = []
+
+
+class _DetokenizeRequest(Struct, gc=False):
+    tokens: list[_TokenId]
 
 
 _decode_chat = msgspec.json.Decoder(_ChatRequest).decode
@@ -68,18 +79,6 @@ _encode = msgspec.json.encode
 def _refuse(client: ServerConnection, message: str) -> None:
     error = {"message": message, "type": "BadRequestError", "code": 400}
     client.reply(_encode({"error": error}), 400)
-
-
-def _token_ids(text: bytes, bytes_per_token: int) -> list[int]:
-    """A token's id is its last four bytes, read as a number."""
-    quick = len(text) // ID_BYTES if bytes_per_token == ID_BYTES else 0
-    starts = range(quick * ID_BYTES, len(text), bytes_per_token)
-    others = (int.from_bytes(text[at : at + bytes_per_token][-ID_BYTES:]) for at in starts)
-    return [*struct.unpack_from(f">{quick}I", text), *others]
-
-
-def _text_of(ids: list[int]) -> bytes:
-    return struct.pack(f">{len(ids)}I", *ids).replace(b"\0", b"")
 
 
 def _choice(
@@ -113,6 +112,7 @@ class Routes:
             b"GET /health": self._health,
             b"GET /metrics": self._metrics,
             b"POST /tokenize": self._tokenize,
+            b"POST /detokenize": self._detokenize,
             b"POST /reset_prefix_cache": self._reset,
         }
         if runner.spec.poses_as_vllm:
@@ -141,7 +141,7 @@ class Routes:
         if isinstance(asked.prompt, str):
             self._generate(client, asked, kind, [asked.prompt.encode()])
         elif self._runner.spec.takes_ids:
-            self._generate(client, asked, kind, [_text_of(asked.prompt)], as_ids=True)
+            self._generate(client, asked, kind, [text_of(asked.prompt)], as_ids=True)
         else:
             _refuse(client, f"a prompt of token ids needs `bytes_per_token` of at most {ID_BYTES}")
 
@@ -157,7 +157,8 @@ class Routes:
         self._apply(asked.ranks or {})
         prompt, priority = PromptText(asked.cache_salt, spec.block_bytes), asked.priority or 0
         prompt.add(b"".join(contents))
-        generation = TextGeneration(prompt, contents[-1], asked, spec, priority, asked.context)
+        begun, last = begun_in(contents, asked), contents[-1]
+        generation = TextGeneration(prompt, last, asked, spec, priority, asked.context, begun)
         generation.as_ids = as_ids
         if refusal := runner.refusal(generation):
             return _refuse(client, refusal)
@@ -196,7 +197,9 @@ class Routes:
 
         client.begin_stream()
         role, size = {"role": "assistant"}, self._runner.spec.bytes_per_token
-        said, sent_tokens = b"", 0
+        said, sent_tokens, counts = b"", 0, {}
+        if asked.stream_options and asked.stream_options.continuous_usage_stats:
+            counts = {"usage": {"prompt_tokens": generation.prompt_tokens}}
         async with aclosing(self._runner.stream(generation)) as pieces:
             async for piece in pieces:
                 choice, role = _choice(asked, {**role, "content": piece}, None), {}
@@ -204,8 +207,9 @@ class Routes:
                     said += piece.encode()
                     tokens = self._runner.spec.tokens_in(len(said))
                     begun = generation.reply.encode()[sent_tokens * size : tokens * size]
-                    choice["token_ids"], sent_tokens = _token_ids(begun, size), tokens
-                send(choices=[choice])
+                    choice["token_ids"], sent_tokens = token_ids(begun, size), tokens
+                send(choices=[choice], **counts)
+                counts = {}
         send(choices=[_choice(asked, {}, generation.finish_reason)])
         if asked.stream_options and asked.stream_options.include_usage:
             send(choices=[], usage=generation.usage())
@@ -257,11 +261,15 @@ class Routes:
     def _tokenize(self, client: ServerConnection, body: bytes) -> None:
         asked, spec = msgspec.json.decode(body, type=_TokenizeRequest), self._runner.spec
         whole = asked.prompt.encode() + b"".join(message.encoded() for message in asked.messages)
-        tokens = _token_ids(whole, spec.bytes_per_token)
+        tokens = token_ids(whole, spec.bytes_per_token)
         reply = {"count": len(tokens), "max_model_len": spec.cache_tokens, "tokens": tokens}
         delay_s = spec.delay_ms(len(tokens)) * spec.time_factor / 1000
         timer = asyncio.get_running_loop().call_later(delay_s, client.reply, _encode(reply))
         client.abandoned = timer.cancel
+
+    def _detokenize(self, client: ServerConnection, body: bytes) -> None:
+        tokens = msgspec.json.decode(body, type=_DetokenizeRequest).tokens
+        client.reply(_encode({"prompt": text_of(tokens).decode(errors="replace")}))
 
     def _ranks(self, client: ServerConnection, body: bytes) -> None:
         self._apply(msgspec.json.decode(body, type=Ranks))

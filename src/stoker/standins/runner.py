@@ -18,7 +18,7 @@ from stoker.standins.lane import LaneServer
 from stoker.standins.spec import Event, ModelSpec, Record
 from stoker.standins.tiers import Tier
 
-STREAM_PIECES_MAX = 20
+STREAM_PIECES, PIECE_TOKENS_MAX = 20, 64
 _TIMER_GRAIN_S = 0.001
 _ROUNDING_S = 1e-9
 
@@ -87,16 +87,18 @@ class CoreDriver:
             self.core.abort(request, now := self.clock())
             self._settle(now)
 
-    async def stream(self, generation: TextGeneration) -> AsyncGenerator[str, None]:
+    async def stream(
+        self, generation: TextGeneration, pieces: int = STREAM_PIECES
+    ) -> AsyncGenerator[str, None]:
         """The reply in pieces, as it is decoded. Closing the iterator aborts the request."""
         self.submit(generation)
         try:
             await self._until(generation, DECODING)
-            reply = generation.reply
-            pieces, sent = min(generation.reply_tokens, STREAM_PIECES_MAX), 0
+            reply, tokens, sent = generation.reply, generation.reply_tokens, 0
+            pieces = max(min(tokens, pieces), -(-tokens // PIECE_TOKENS_MAX))
             for piece in range(1, pieces):
                 await self._until_decoded(generation, piece / pieces)
-                end = len(reply) * piece // pieces
+                end = tokens * piece // pieces * self.spec.bytes_per_token
                 yield reply[sent:end]
                 sent = end
             await self._until(generation, FINISHED)

@@ -7,6 +7,8 @@ from msgspec import Struct
 from stoker.standins.text import BYTES_PER_TOKEN
 
 ID_BYTES = 4
+CONTINUED = "+"
+"""It ends the tag of a request that goes on with an earlier one's reply."""
 
 
 class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -24,7 +26,7 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     retention_hints: bool = True
     adapter: Literal["standin", "vllm"] = "standin"
     by_token: bool = False
-    """A chat's stream has an event for each token, as vLLM's does. Otherwise it has at most 20."""
+    """A chat's stream has an event for each token, as vLLM's does. Otherwise it has 20 or more."""
     steps_per_write: int = 1
     """Such a stream's events wait to share one write. With 3, a stand-in costs about half as much.
     It is 1, as in vLLM, since the wait counts as Stoker's lag. Raise it if the stand-ins would not

@@ -16,7 +16,7 @@ from stoker.bench.analysis.evidence import (
     with_agent,
 )
 from stoker.bench.analysis.expectations import Expectations
-from stoker.bench.records import SESSION_SHIFT, Seen
+from stoker.bench.records import GOES_ON, SESSION_SHIFT, Seen
 
 _BLIND_S = 30.0
 
@@ -133,4 +133,5 @@ CHECKERS: dict[str, Callable[[SessionRecords, Expectations], Array]] = {
 
 def repeated_runs(evidence: SessionRecords) -> int:
     """Steps whose body started more than once. Faults may cause them; nothing else should."""
-    return int((count_of(evidence.starts, np.unique(evidence.starts["step"])) > 1).sum())
+    starts = evidence.starts[evidence.starts["holder"] != GOES_ON]
+    return int((count_of(starts, np.unique(starts["step"])) > 1).sum())

@@ -8,7 +8,7 @@ import numpy as np
 from stoker.bench.analysis.evidence import Array, SessionRecords, count_of, first_of, with_agent
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.planning.scenario import LEDGER_MEMBERS
-from stoker.bench.records import SESSION_SHIFT, TURN_SHIFT, WHOLE, Seen
+from stoker.bench.records import GOES_ON, SESSION_SHIFT, TURN_SHIFT, WHOLE, Seen
 from stoker.bench.runs import Course, Struck
 
 AFTER_FAULT_S = 30.0
@@ -166,7 +166,13 @@ def _winners(evidence: SessionRecords) -> Array:
     in_time = finishes[
         finishes["at"] <= evidence.resolved_at(finishes["step"]) + evidence.skew_s + 1e-4
     ]
-    return _last_of_each(in_time)
+    won = _last_of_each(in_time)
+    moved = won["step"][won["holder"] == GOES_ON]
+    ends = evidence.ends
+    earlier = ends[np.isin(ends["step"], moved) & (ends["finished"] == 0)]
+    for name in ("service_s", "waited_s"):  # A reply that moved was served by all its requests.
+        np.add.at(won[name], np.searchsorted(won["step"], earlier["step"]), earlier[name])
+    return won
 
 
 def _last_of_each(rows: Array) -> Array:
@@ -254,12 +260,14 @@ def _service(
     evidence: SessionRecords, expected: Expectations, clock: Clock
 ) -> tuple[Array, Array, Array]:
     """Every attempt's step, start and end. One with no recorded end was still running, or was
-    killed: it counts for its warm time, or until the next fault on its instance."""
+    killed. In a run with faults it counts for its warm time, or until the next on its instance."""
     starts, ends = evidence.starts, evidence.ends
     ended = ends["step"] ^ ends["started_at"].view("i8")
     open_ = starts[~np.isin(starts["step"] ^ starts["at"].view("i8"), ended)]
     index = np.minimum(np.searchsorted(expected.steps, open_["step"]), len(expected.steps) - 1)
     open_until = open_["at"] + expected.warm_s[index] / clock.speed
+    if not clock.course.struck:
+        open_until[:] = clock.course.ended_at
     for struck in clock.course.struck:
         hit = np.where(
             expected.name[index] == 0,

@@ -13,17 +13,19 @@ from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.rig.chats import BlankMessage
 from stoker.bench.rig.steps import RigStep
 from stoker.config import SANDBOX_POOL
-from stoker.control.effects import Retain, SendMessage, SetAlarm, StartJob, StartWarm
+from stoker.control.effects import InterruptJob, Retain, SendMessage, SetAlarm, StartJob, StartWarm
+from stoker.control.held import begun_of
 from stoker.control.switchboard import Switchboard
 from stoker.membership import EnrolledNode
 from stoker.policy.interface import Rank, Scheduler
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import OK, Result, Timing, failed
 from stoker.protocol.signals import Instance
-from stoker.protocol.steps import Run
-from stoker.standins.core import FINISHED, EngineRequest
+from stoker.protocol.steps import BegunReply, Run
+from stoker.standins.core import DECODING, FINISHED, EngineRequest
 from stoker.standins.engine import Tokenizer
 from stoker.standins.runner import CoreDriver
+from stoker.standins.spec import CONTINUED
 from stoker.standins.tiers import Tier
 
 NODE = "instances-0"
@@ -86,6 +88,8 @@ class Instances:
                 self.listeners[effect.address](effect.message)
             elif type(effect) is StartJob:
                 self._start(effect)
+            elif type(effect) is InterruptJob:
+                self._loop.call_soon(self._interrupt, effect.run)
             elif type(effect) is StartWarm:
                 self._warm(effect)
             elif type(effect) is Retain:
@@ -107,10 +111,25 @@ class Instances:
             kit.recorder.starts.add(step.number, instance_index(run.instance), 0, started_at)
             self._loop.call_later(restore_s + run_s, self._ran, run, started_at, run_s)
         else:
-            sizes = plan.prompt_tokens, plan.tokens
+            made = len(begun.tokens) if (begun := begun_of(run)) else 0
+            sizes = plan.prompt_tokens + made, plan.tokens - made
             step.request = EngineRequest(step.reply.names, *sizes, start.priority, step.chat)
             step.request.tag, step.spec = f"{step.number:x}", self.runners[run.instance].spec
+            step.request.tag += CONTINUED * bool(made)
             self._submit(run.instance, step.request, partial(self._answered, run, step))
+
+    def _interrupt(self, run: Run) -> None:
+        step, runner, now = self.steps[run.key], self.runners[run.instance], self._loop.time()
+        runner.core.advance(now)
+        if (request := step.request).phase is DECODING:
+            length = request.prompt_tokens + runner.core.decoded_tokens(request, now)
+            if length < request.total_tokens:
+                runner.leave(request)
+                step.earlier.append((request, step.spec))
+                prompt_tokens = step.plan.prompt_tokens
+                begun = BegunReply("", [0] * (length - prompt_tokens), prompt_tokens)
+                self.board.controllers[run.instance].on_interrupted(run, begun, now)
+                self._flush()
 
     def _submit(self, instance: str, request: EngineRequest, finished: Callable[[], None]) -> None:
         def soon() -> None:

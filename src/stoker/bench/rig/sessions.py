@@ -167,6 +167,7 @@ class _RigAgent:
             chat.add(str(number), plan.prompt_tokens - chat.tokens)
             step = RigStep(self.info, MODEL_POOL, MODEL_POOL, host.now(), args=b"{}")
             step.chat, step.transcript, step.blank = chat.name, chat.transcript, chat
+            step.earlier = []
             step.reply = chat.compose("assistant", "reply", plan.tokens)
         else:
             step = RigStep(self.info, SANDBOX_POOL, plan.name, host.now(), plan.stateful)

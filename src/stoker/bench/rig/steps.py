@@ -15,7 +15,8 @@ class RigStep(StepInfo):
     """The policy's `StepInfo`, with fields that no policy may read."""
 
     __slots__ = (
-        "blank", "done", "number", "plan", "reply", "request", "sent_s", "spec", "workspace",
+        "blank", "done", "earlier", "number", "plan", "reply", "request", "sent_s", "spec",
+        "workspace",
     )  # fmt: skip
 
     number: int
@@ -29,6 +30,8 @@ class RigStep(StepInfo):
     request: EngineRequest
     spec: ModelSpec
     """That of the server which had the request."""
+    earlier: list[tuple[EngineRequest, ModelSpec]]
+    """The requests that began its reply, and were interrupted."""
     done: asyncio.Future[Timing]
 
 
@@ -40,21 +43,24 @@ def add_losses(lost: list[float], step: RigStep, now: float) -> None:
     if step.chat is None:
         lost[losses.SANDBOXES] += timing.queued_s + timing.service_s - plan.warm_s
         return
-    request, spec, prompt = step.request, step.spec, plan.prompt_tokens
-    healthy_s, load_s, others_s = request.busy_s / spec.time_factor, 0.0, 0.0
+    requests, spec = [*step.earlier, (step.request, step.spec)], step.spec
+    healthy_s = sum(request.busy_s / spec.time_factor for request, spec in requests)
+    service_s = sum(request.service_s for request, _ in requests)
+    prompt, load_s, others_s = plan.prompt_tokens, 0.0, 0.0
     if spec.engine == "lane":
         miss_s = healthy_s - spec.alone_s(prompt, plan.new_tokens, 0)
     else:
         miss_s = healthy_s - spec.work_ms(prompt, plan.new_tokens, plan.tokens) / 1000
         own_s = healthy_s - spec.decoding_ms(prompt, prompt + plan.tokens - 1) / 1000
-        others_s = max(0.0, request.prefills_s - own_s * spec.time_factor)
-        load_s = spec.load_s(request.loaded_tokens, request.disk_tokens)
+        prefills_s = sum(request.prefills_s for request, _ in requests)
+        others_s = max(0.0, prefills_s - own_s * spec.time_factor)
+        load_s = sum(spec.load_s(each.loaded_tokens, each.disk_tokens) for each, _ in requests)
     # Slices do prefill that the floor has too, and that much of their time is no loss.
     sliced_s = min(timing.warmed_s, max(0.0, -miss_s))
     lost[losses.CONTROLLER_QUEUE] += timing.queued_s - timing.warmed_s
     lost[losses.SLICES] += timing.warmed_s - sliced_s
-    lost[losses.ENGINE_QUEUE] += timing.service_s - request.service_s
+    lost[losses.ENGINE_QUEUE] += timing.service_s - service_s
     lost[losses.HOST_LOAD] += load_s
     lost[losses.OWN_MISS] += miss_s + sliced_s
     lost[losses.OTHERS_PREFILL] += others_s
-    lost[losses.SHARED_DECODING] += request.service_s - plan.warm_s - load_s - miss_s - others_s
+    lost[losses.SHARED_DECODING] += service_s - plan.warm_s - load_s - miss_s - others_s

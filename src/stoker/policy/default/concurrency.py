@@ -143,7 +143,11 @@ class PoolUse:
 
     def cut_in_s(self, step: StepInfo, line: Line) -> float:
         """How long the line must save up for one agent that cuts in."""
-        if not self.plan.cached or line.limit == inf:
+        if (
+            not self.plan.cached
+            or line.limit == inf
+            or (self.plan.spacious and step.agent.notes.chat)
+        ):
             return 0.0
         part = line.limit / sum(each.fleet_limit for each in self.lines())
         k = step.agent.notes.context_bytes * self.plan.costs.k_per_byte
@@ -410,7 +414,7 @@ class ConcurrencyLimiter:
         limit it does so whatever the budget, and starts no further agent unless each will soon come
         to a step that is nearly sure to be long."""
         agent: AgentProgress = step.agent.notes
-        if not agent.turn.cut_in:
+        if not agent.turn.cut_in or use.plan.spacious:  # There it pauses instead.
             return False
         kind, risk = self._kind(agent.turn), self._risk(step)
         over = line.running > MARGIN * use.tolerance * line.limit

@@ -49,7 +49,7 @@ from stoker.protocol.transcript import Transcript
 DIRECTIVE_LIFE_S = 3.0
 """In real seconds. A host that has had no directive for so long plans by its own figures."""
 TALLIES_EVERY_S = 2.0
-REPLIES_REMEMBERED = 4000
+REPLIES_REMEMBERED, CHATS_MAX = 4000, 32_768
 GOAL_QUANTILE, GOAL_TURNS = 0.9, 20
 """The goal is the slowdown that this share of recent turns kept within, once so many have ended."""
 HELD = Advice(ranks=((0.0, 0.004),), wait_s=250.0, working=False)
@@ -70,6 +70,8 @@ class HostDispatcher(StickyDispatcher):
         self._tables: OrderedDict[str, Table] = OrderedDict()
         self._replies: defaultdict[str, Histogram] = defaultdict(Histogram)
         self._goals: defaultdict[str, Quantile] = defaultdict(lambda: Quantile(GOAL_QUANTILE))
+        self._shared_bytes: OrderedDict[str, int] = OrderedDict()
+        """The `shared_bytes` of the chats that outlast their turns."""
         self._own_planner: GlobalPlanner | None = None
         self._share = 1.0
         self._directed_s = self._tallied_s = -inf
@@ -186,6 +188,9 @@ class HostDispatcher(StickyDispatcher):
             step.notes.new_k = (agent.context_bytes - known) * plan.costs.k_per_byte
             if not step.home_count:
                 agent.shared_bytes = known
+            if plan.shared and step.chat and not step.agent.parent and agent.chat != step.chat:
+                agent.shared_bytes = self._shared_bytes.get(step.chat, agent.shared_bytes)
+                remember(self._shared_bytes, step.chat, agent.shared_bytes, CHATS_MAX)
             if plan.probed:
                 idle_s = step.agent.turn.idle_s * self.setting.speed + now - turn.began_s
                 step.notes.idle_s = now - agent.left_s if agent.chat == step.chat else idle_s
@@ -230,6 +235,7 @@ class HostDispatcher(StickyDispatcher):
         step.notes.hint = hint = self._describe(step, now)
         hint.outlook = outlook = turn.outlook(now)
         outlook.weight = self.setting.weights.get(turn.tenant, 1.0)
+        outlook.shared_k = step.agent.notes.shared_bytes * plan.costs.k_per_byte
         if turn.tenant in plan.floods:  # Or its backlog would buy it the lightly loaded servers.
             outlook.weight /= plan.shares[turn.tenant]
         if not self._options.dependencies:

@@ -17,7 +17,7 @@ from stoker.policy.default.options import Options
 from stoker.policy.default.pacing import AHEAD_S, PacedRequest, Pacer
 from stoker.policy.default.shadow import ShadowCache
 from stoker.policy.default.slots import Slots
-from stoker.policy.default.tariff import Tariff
+from stoker.policy.default.tariff import LOOK_TOKENS, Tariff
 from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import OK, Result, Timing
@@ -28,6 +28,8 @@ HEAD_START_S = 30.0
 """Shared among a turn's outstanding steps, since the whole turn waits for its last ones."""
 REVIEW_S = 2.0
 """Ranking every chat is too dear for each tick, and ranks change more slowly than this."""
+LOOK_S = 1.0
+"""How often replies are looked at. One that has taken longer to interrupt goes on here."""
 REFRESHES_MAX = 4
 """At once. A host tier loads one context at a time, and steps wait behind it, so it gets one."""
 LOADED_S = 20.0
@@ -36,12 +38,17 @@ FEW = 2
 """With more cold jobs than this, one that went whole would make more steps late than it saved."""
 LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
-PRICED_SETBACK_MAX_S = 15.0
+PRICED_SETBACK_MAX_S = 10.0
 """Where steps have prices, pauses take the lasting waits, and no turn should stand still long."""
+PASS_ON_S, MOVES_MAX = 0.6, 3
+"""With a store, one that has queued so long goes to any peer that has room."""
 LULL_WAIT_S = 10.0
 """A slice waits no longer for the engine to catch up, since smaller prompts may never let it."""
 COLD_S = 150.0
 """After so long, no newer prompt passes a cold job, and its slices yield to no young turn."""
+PRICED_COLD_S, WHOLE_S, BEHIND_S = 15.0, 30.0, 90.0
+"""The same where steps have prices. After the second time it goes whole, since dear steps have
+left its server by then, unless so much prefill waits there that all warm steps would be late."""
 REPLY_TOKENS = 200
 """A shorter reply counts for less in the time of a token, since more of its own is waiting."""
 KIN_MAX = 32
@@ -58,6 +65,7 @@ class ModelScheduler(BaseScheduler):
         own = bool(instance.cache_tokens)  # Any other engine may be a hosted API.
         ranked = bool(instance.hints and options.lifetime)
         self._slices = own and bool(options.slicing)
+        self._interrupts = bool(options.migration and options.interrupting)
         self._refreshes_left = 0
         if own and options.refreshing and not ranked:
             loads = instance.host_cache_tokens or instance.store_tokens
@@ -75,14 +83,17 @@ class ModelScheduler(BaseScheduler):
         self._fresh: dict[Job, None] = {}
         """Those that wait for a slot or for slices, and can still be on time."""
         self._leaving: dict[Job, str] = {}
+        self._moving: dict[Job, str] = {}
+        self._asked: dict[Job, str] = {}
+        """Running jobs that are to be interrupted, and those that the controller was told of."""
         self._slicing: Job | None = None
-        self._running: dict[PacedRequest, None] = {}
+        self._running: dict[PacedRequest, Job] = {}
         self._warming: dict[int, PacedRequest] = {}
         """By the `id` of the order, since two may be equal."""
         self._peers: Mapping[str, Load] = {}
         self._last_load = Load(instance.name)
         self._tariff = Tariff(instance, self._engine)
-        self._jobs, self._jobs_k, self._reviewed_s = 0, 0.0, -inf
+        self._jobs, self._jobs_k, self._reviewed_s, self._looked_s = 0, 0.0, -inf, -inf
         self._token_s, self._slowness = Mean(10, 0.02), Mean(10, 1.0)
         self._predicted, self._observed = Mean(200), Mean(200)
         self._prefill, self._recompute = Rate(8.0), Rate(30.0)
@@ -93,7 +104,7 @@ class ModelScheduler(BaseScheduler):
             self._fit.follow(plan.costs)
             self._fit.pace.probes.judged(plan.slow.get(self.instance.name, 1.0), now)
             self._fit.sees_prefills = not plan.shared
-            self._cache.share(plan.shared)
+            self._cache.follow(plan)
 
     def on_advice(
         self, chat: str, advice: Advice, transcript: Transcript | None, now: float
@@ -107,12 +118,18 @@ class ModelScheduler(BaseScheduler):
         cache, transcript, hint = self._cache, job.transcript, job.hint
         assert job.chat is not None and transcript is not None
         context, declined = cache.find(job.chat, transcript), job.notes is not None
-        k = context.size_k(transcript, self._fit.costs.k_per_byte)
-        done_k = cache.cached_k(context, transcript)
-        done_k = cache.whole(min(max(done_k, hint.outlook.stored_k) if hint.outlook else done_k, k))
+        k = context.size_k(transcript, self._fit.costs.k_per_byte) + job.made_tokens / 1000
+        done_k = k if job.made_tokens else cache.cached_k(context, transcript)
+        if hint.outlook:
+            done_k = max(done_k, hint.outlook.stored_k)
+            hint.outlook.stored_k = done_k  # A peer would not know.
+        if declined and job.made_tokens:
+            hint.age_s += now - job.notes.came_s
+        done_k = cache.whole(min(done_k, k))
         due_s = self._pacer.due_s(hint, self._token_s.value, now)
         job.notes = PacedRequest(context, transcript, hint, k, done_k, now, context.used_s, due_s)
         job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
+        job.notes.made = job.made_tokens
         job.notes.shared = len(context.heads) if context.held_k else 0
         self._jobs, self._jobs_k = self._jobs + 1, self._jobs_k + k
         cache.pin(context)
@@ -120,12 +137,13 @@ class ModelScheduler(BaseScheduler):
         if not self._options.priority:
             hint.length = Length.UNKNOWN
         if hint.outlook:
+            context.shared_k = max(hint.outlook.shared_k, cache.common_k(transcript))
             self._tariff.add(job.notes)
         probes = self._fit.pace.probes
         if probes.left and not context.count:  # A chat that has been here is not used twice.
             probes.took(now)
             self._queue(job, now)
-        elif not declined and (peer := self._better_peer(job)):
+        elif peer := self._asked.pop(job, None) if declined else self._better_peer(job):
             self._leaving[job] = peer
         else:
             self._queue(job, now)
@@ -153,7 +171,9 @@ class ModelScheduler(BaseScheduler):
                 if not pacer.yields(request, pacer.todo_s(request), now):
                     del self._ready[job]
                     job.engine_priority = self._send(request, request.k, True, now)
-                    self._running[request] = None
+                    self._running[request] = job
+                    if pacer.plan.shared and job.hint.outlook and self._interrupts:
+                        job.interruptible, request.look_at = True, request.made + LOOK_TOKENS
                     self._share(request, now)
                     return job
                 self._ready[job] = look_s = now + AHEAD_S
@@ -168,7 +188,7 @@ class ModelScheduler(BaseScheduler):
         if timing:
             k, tokens = timing.prompt_tokens / 1000 or request.k, max(timing.output_tokens, 0)
             cached_k = self._learn(request, timing)
-            self._fit.count(k, transcript.sizes[-2])
+            self._fit.count(k - job.made_tokens / 1000, transcript.sizes[-2])
             lost_s = costs.prefill(cached_k, self._cache.whole(context.prompt_k))
             timing.recompute_s = min(lost_s, timing.service_s)
             self._cache.answered(context, transcript, k, tokens / 1000, now)
@@ -212,9 +232,11 @@ class ModelScheduler(BaseScheduler):
         cache, slots, fit = self._cache, self._slots, self._fit
         self._engine.advance(now)
         slots.review(now)
-        self._set_back(now)
         if self._leaving:  # Its last peer has gone, so nobody asks.
             self.offers({}, now)
+        if self._fresh and self._pacer.plan.shared and self._options.migration:
+            self._pass_on_waiting(now)
+        self._set_back(now)
         for job in list(self._cold)[-1:]:  # A peer may have come back, or caught up.
             if job is not self._slicing and (peer := self._better_peer(job)):
                 self._cold.discard(job)
@@ -225,7 +247,9 @@ class ModelScheduler(BaseScheduler):
         if self._reviewed_s == now or fit.samples < 5 * SETTLED:
             self._engine.review()
         self._tariff.review(now)
-        if self._tariff.requests:  # Hosts fill servers to the brim, so this must be fresh.
+        if self._tariff.requests:
+            self._look_at_replies(now)
+            # Hosts fill servers to the brim, so this must be fresh.
             cache.pinned_k = self._tariff.memory_k()
         settled, own = fit.samples >= SETTLED, bool(self.instance.cache_tokens)
         self._last_load = Load(
@@ -250,11 +274,17 @@ class ModelScheduler(BaseScheduler):
             recompute=self._recompute.update(now),
             memory_fill=1000 * cache.pinned_k / self.instance.cache_tokens if own else 0.0,
             price=self._tariff.total,
+            stored_k=cache.stored_k,
+            kept_k=cache.kept_k,
         )
         return self._last_load
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         self._peers = peers
+        if self._moving:
+            moving, self._moving = self._moving, {}
+            self._asked |= moving
+            return [*moving.items(), *self.offers(peers, now)]
         if not self._leaving:
             return ()
         leaving, self._leaving = self._leaving, {}
@@ -288,7 +318,8 @@ class ModelScheduler(BaseScheduler):
         if self._pacer.slice_s(request):
             kin = 1 if request.context.count else width  # They wait for the same prefix.
             due_s = from_s + self._pacer.weighted_s(request) / kin
-            self._cold.put(job, min(due_s, request.came_s + COLD_S))
+            cold_s = PRICED_COLD_S if job.hint.outlook else COLD_S
+            self._cold.put(job, min(due_s, request.came_s + cold_s))
         elif self._slots.take(job, now):
             self._ready[job] = now
             self._fresh.pop(job, None)
@@ -300,6 +331,17 @@ class ModelScheduler(BaseScheduler):
             self._slots.wait(job, from_s - lead_s * self._options.priority)
         if not request.setback_s and self._options.priority:
             self._fresh[job] = None
+
+    def _pass_on_waiting(self, now: float) -> None:
+        """A host prices the mean wait for a slot, but others may keep passing this step."""
+        for job in [job for job in self._fresh if now > job.notes.came_s + PASS_ON_S]:
+            request: PacedRequest = job.notes
+            waits = not (job in self._cold or job in self._leaving)
+            if waits and job.movable and job.hint.outlook and job.moves < MOVES_MAX:
+                common_k = self._cache.common_k(request.transcript)
+                if peer := self._tariff.peer_with_room(request, self._peers, common_k):
+                    self._slots.withdraw(job)
+                    self._leaving[job] = peer
 
     def _set_back(self, now: float) -> None:
         """In a lasting queue every step would be late. So those that are late already let the
@@ -336,7 +378,7 @@ class ModelScheduler(BaseScheduler):
         may_yield = now < request.came_s + COLD_S
         if slice_s and (is_busy or (may_yield and self._pacer.yields(request, slice_s, now))):
             self.wake_s = now + AHEAD_S
-        elif not slice_s or (self._pacer.is_overdue(request, now) and len(self._cold) <= FEW):
+        elif not slice_s or self._goes_whole(request, now):
             request.may_slice = False
             self._queue(self._cold.pop(), now)
             self.wake_s = now + AHEAD_S
@@ -345,6 +387,11 @@ class ModelScheduler(BaseScheduler):
             more_k *= slice_s / prefill(done_k, done_k + more_k)
             end_k, self._slicing = done_k + max(cache.whole(more_k), cache.block_k), job
             self._warm(request, end_k, self._send(request, end_k, False, now))
+
+    def _goes_whole(self, request: PacedRequest, now: float) -> bool:
+        if request.hint.outlook and now > request.came_s + WHOLE_S:
+            return self._last_load.backlog_s < BEHIND_S
+        return self._pacer.is_overdue(request, now) and len(self._cold) <= FEW
 
     def _send(self, request: PacedRequest, end_k: float, decodes: bool, now: float) -> int:
         """Returns its priority in the engine."""
@@ -364,7 +411,7 @@ class ModelScheduler(BaseScheduler):
 
     def _sliced(self, request: PacedRequest, timing: Timing, now: float) -> bool:
         """Slices are of use only while each goes further, and finds the last one's work."""
-        first, done_k = request.idle_since_s is not None, request.done_k
+        first, done_k, context = request.idle_since_s is not None, request.done_k, request.context
         cached_k = self._learn(request, timing)
         request.done_k = self._cache.whole(timing.prompt_tokens / 1000)
         # It may be cached after all, as a fork is, or the engine be faster than we have yet learnt.
@@ -372,6 +419,9 @@ class ModelScheduler(BaseScheduler):
         request.stride = min(haste, 4 * request.stride) if haste > 2 else 1.0
         if request.done_k <= done_k:
             request.done_k = request.k  # The prompt was shorter than its bytes had suggested.
+        elif first and request.hint.outlook and cached_k >= request.done_k > context.shared_k:
+            # A store loses a context all but at once, so it has the rest too.
+            request.done_k = max(request.done_k, self._cache.whole(request.hint.outlook.known_k))
         return first or 2 * cached_k > done_k
 
     def _learn(self, request: PacedRequest, timing: Timing) -> float:
@@ -418,22 +468,39 @@ class ModelScheduler(BaseScheduler):
         if job.hint.outlook:
             self._tariff.remove(job.notes)
         self._running.pop(job.notes, None)
+        if self._moving:
+            self._moving.pop(job, None)
         self._fresh.pop(job, None)
         self._cache.unpin(job.notes.context, now)
+
+    def _look_at_replies(self, now: float) -> None:
+        if now < self._looked_s + LOOK_S or not self._peers:
+            return
+        self._looked_s, tariff = now, self._tariff
+        self._asked.clear()
+        for request, job in self._running.items():
+            if job.interruptible and tariff.is_due(request):
+                common_k = self._cache.common_k(request.transcript)
+                mine = self._load_without(request)
+                if peer := tariff.peer_for_rest(request, mine, self._peers, common_k):
+                    self._moving[job] = peer
+
+    def _load_without(self, request: PacedRequest) -> Load:
+        others, others_k, costs = self._jobs - 1, self._jobs_k - request.k, self._pacer.plan.costs
+        return replace(
+            self._last_load, running=others, queued=0,
+            price=max(self._tariff.total - self._tariff.requests[request], 0.0),
+            decode_s=costs.decode_s * others + costs.decode_s_per_k * others_k,
+            backlog_s=max(self._engine.owed_s, self._last_load.backlog_s),
+        )  # fmt: skip
 
     def _better_peer(self, job: Job) -> str | None:
         """Only a job that is badly placed here is worth comparing."""
         request, plan, mine, slots = job.notes, self._pacer.plan, self._last_load, self._slots
         if not (self._peers and job.movable and self._options.migration) or job.moves:
             return None
-        if (price := self._tariff.requests.get(request)) is not None:
-            others, others_k, costs = self._jobs - 1, self._jobs_k - request.k, plan.costs
-            mine = replace(
-                mine, running=others, queued=0, price=max(self._tariff.total - price, 0.0),
-                decode_s=costs.decode_s * others + costs.decode_s_per_k * others_k,
-                backlog_s=max(self._engine.owed_s, mine.backlog_s),
-            )  # fmt: skip
-            common_k = self._cache.common_k(request.transcript)
+        if request in self._tariff.requests:
+            mine, common_k = self._load_without(request), self._cache.common_k(request.transcript)
             return self._tariff.cheaper_peer(request, mine, self._peers, common_k)
         lost = request.context.count or is_crowded(mine, self.instance.slots)
         cold = 2 * request.done_k < request.k and lost

@@ -29,6 +29,7 @@ class Options:
     refreshing: float = 1
 
     pausing: float = 1
+    interrupting: float = 1
 
     prices: float = 0
     """With a shared KV store, lowers p99 slowdown by a sixth to two fifths against the best router,

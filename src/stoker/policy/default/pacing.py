@@ -60,6 +60,10 @@ class PacedRequest:
     may_slice: bool = False
     shared: int = 0
     """Its first messages that other requests know to be cached."""
+    made: float = 0.0
+    """The tokens of its reply that earlier requests decoded, which `k` includes."""
+    look_at: float = inf
+    """When its reply has so many tokens, it is next seen whether a peer would be cheaper."""
     stride: float = 1.0
     """How many slices long the next one is."""
     sent: Sent = _UNSENT

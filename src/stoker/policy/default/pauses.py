@@ -16,7 +16,7 @@ from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.signals import Hint
 
-STILL_S = 40.0
+STILL_S = 30.0
 """A turn that has had no step for so long gets one agent back, whatever the load. When more agents
 pause than run, this grows in proportion, up to `STALL_S`, and the turn waits for room. No agent
 pauses for over `STALL_S` more."""

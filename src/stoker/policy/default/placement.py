@@ -42,8 +42,9 @@ AGENT_DUTY = 0.7
 HOSTS_MAX = 16
 STAY = 0.5
 """With no store, a chat looks elsewhere only if its home costs this share of a move's toll."""
-DOUBT_S = 0.3
-"""A context whose expected loss is longer is sent in slices, which find out what is left."""
+DOUBT_S, DOUBT_AGE = 0.3, 0.9
+"""A context whose expected loss is longer is sent in slices, which find out what is left. After
+this share of a store's age of eviction, it may all be gone."""
 LOST_MIN = 0.2
 """A smaller shortfall is an error in counting tokens, or reasoning that a template left out."""
 
@@ -106,6 +107,7 @@ class Placement:
         whole_s = plan.costs.prefill(common_k, known_k)
         # For each server: the prefill that it would do again, and the time of its load.
         options: dict[Member, tuple[float, float]] = {}
+        asked = None
         if plan.shared:
             anywhere = lost * whole_s, (1 - lost) * load_time_s(plan, known_k - common_k)
             options = dict.fromkeys(self._fleet.sample(step.pool, step.instance, SAMPLE), anywhere)
@@ -113,7 +115,10 @@ class Placement:
                 options[home] = 0.0, 0.0
             if home and not self._options.migration:
                 options = {home: options.get(home, anywhere)}
-            outlook.stored_k = known_k * (lost * whole_s < DOUBT_S)
+            may_be_lost = step.home_count and step.notes.idle_s > DOUBT_AGE * plan.store_age_s
+            in_doubt = max(lost, may_be_lost) * whole_s > DOUBT_S
+            outlook.known_k, outlook.stored_k = known_k, known_k * (not in_doubt)
+            asked = home if in_doubt else None
         else:
             home = home if step.home_count else None
             toll = miss_toll(plan) * (1 - lost) * whole_s
@@ -133,8 +138,11 @@ class Placement:
             quote = quotes.get(member.instance.name) or self._quote(member, plan)
             if (cost := quote.cost(need, miss_s, load_s)) < outlook.quoted or best is None:
                 best, outlook.quoted = member, cost
-        if best is not None:
+        if asked is not None:  # Only its home knows what the store has kept, and can offer it on.
+            best = asked
+        elif best is not None:
             quotes[best.instance.name].book(need, options[best][0])
+        if best is not None:
             self._sent(prefixes, best, now)
         return best
 

@@ -10,7 +10,7 @@ from statistics import fmean
 from stoker.policy.default.estimates import Average
 from stoker.policy.default.limits import PoolLimit, add_up, share_out
 from stoker.policy.default.options import Options
-from stoker.policy.default.store import is_shared
+from stoker.policy.default.store import StorePlan, is_shared
 from stoker.policy.default.strain import Strain
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
 from stoker.policy.interface import Setting
@@ -52,6 +52,7 @@ class GlobalPlanner:
         self._limits: defaultdict[str, PoolLimit] = defaultdict(PoolLimit)
         self._strains: defaultdict[str, Strain] = defaultdict(Strain)
         self._prices: defaultdict[str, Average] = defaultdict(lambda: Average(PRICE_S))
+        self._stores: dict[str, StorePlan] = {}
         self._learnt: dict[str, Summary] = {}
         """Each host's newest summary that had tallies."""
         self._kinds_due: list[str] = []
@@ -150,6 +151,8 @@ class GlobalPlanner:
     ) -> None:
         """With no store, brief turns gain more by pacing and by the caches that pauses take."""
         plan.probed, plan.shared = True, is_shared(demands)
+        if plan.shared:
+            self._stores.setdefault(name, StorePlan(now)).update(plan, loads, now)
         unhurried = not plan.paced and self._turns[name] >= TURNS_MIN
         plan.priced = plan.shared or (unhurried and bool(self._options.prices_without_store))
         plan.price = self._prices[name].update(fmean([load.price for load in loads]), now)

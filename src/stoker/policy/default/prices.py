@@ -26,6 +26,9 @@ BRIEF_STEPS = 5000
 MISS_TOLL, WAIT_TOLL, LOAD_TOLL = 6, 3, 20
 """Harm that shows later: in mean servers' prices for a context that is computed twice, and in mean
 steps' prices for a wait, which makes short steps late, and for a load, which others wait behind."""
+BACKLOG_TOLL = 3
+"""The same for each second squared of prefill that a cold prompt stands behind. Without it, a
+server that others have left for its backlog would seem the cheapest for every further one."""
 REPLIES_WITHOUT_STORE = 4
 """A chat that cannot move freely is placed for so many replies."""
 LOAD_SHARE = 0.2
@@ -99,8 +102,8 @@ class Quote:
     """A server as it last reported, with the steps that have been booked there since."""
 
     __slots__ = (
-        "_load_toll", "_memory_k", "_miss_toll", "_slots", "_slow", "_step_s", "_wait_toll",
-        "backlog_s", "decode_s", "fill", "price", "steps",
+        "_backlog_toll", "_load_toll", "_memory_k", "_miss_toll", "_slots", "_slow", "_step_s",
+        "_wait_toll", "backlog_s", "decode_s", "fill", "price", "steps",
     )  # fmt: skip
 
     def __init__(self, instance: Instance, load: Load, plan: PoolPlan) -> None:
@@ -110,16 +113,16 @@ class Quote:
         self._step_s, self._slow = plan.costs.step_s, plan.slow.get(load.instance, 1.0)
         usual = plan.price / instance.slots
         self._wait_toll, self._load_toll = WAIT_TOLL * usual, LOAD_TOLL * usual
-        self._miss_toll = miss_toll(plan)
+        self._miss_toll, self._backlog_toll = miss_toll(plan), BACKLOG_TOLL * usual
 
-    def cost(self, need: Need, miss_s: float, load_s: float) -> float:
+    def cost(self, need: Need, miss_s: float, load_s: float, has_slot: bool = False) -> float:
         """The priced delay to the step and to the others, if this server must prefill `miss_s`
         again, and takes `load_s` to load the rest."""
         price, prefill_s = need.price, need.new_s + miss_s
         fill = (self.fill + need.own_k / self._memory_k) / MEMORY_MAX
         if (busy := (self.steps + 1) / self._slots) > fill:
             fill = busy
-        if fill > 1:  # Those that do not fit wait for replies to end.
+        if fill > 1 and not has_slot:  # Those that do not fit wait for replies to end.
             token_s = self._step_s + self.decode_s / fill + need.decode_s
             wait_s = (fill - 1) * REPLY_TOKENS * token_s
             cost = (price + self._wait_toll * (1 + wait_s)) * wait_s
@@ -127,6 +130,8 @@ class Quote:
             token_s, cost = self._step_s + self.decode_s + need.decode_s, 0.0
         cost += price * (need.tokens * token_s + prefill_s + load_s + self.backlog_s)
         cost += self.price * (need.tokens * need.decode_s + prefill_s)
+        if prefill_s > 1:
+            cost += self._backlog_toll * self.backlog_s * (self.backlog_s + prefill_s)
         return self._slow * cost + self._miss_toll * miss_s + self._load_toll * load_s
 
     def book(self, need: Need, miss_s: float) -> None:

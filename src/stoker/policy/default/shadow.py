@@ -1,7 +1,8 @@
 """A controller's picture of its engine's prefix cache, and which contexts are worth keeping there.
 
 An engine that obeys ranks is told them. One that evicts the least recently used is steered to the
-same end: a valuable context is refreshed just before its turn to go.
+same end: a valuable context is refreshed just before its turn to go. A shared store evicts by the
+whole pool's writes, so there the global controller says when that is, and what is valuable.
 """
 
 from collections import OrderedDict, deque
@@ -14,7 +15,7 @@ from operator import attrgetter
 from stoker.policy.interface import CacheOrder, Evict, Rank
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.costs import PRIOR, Costs
-from stoker.protocol.signals import Advice, Instance
+from stoker.protocol.signals import Advice, Instance, PoolPlan
 from stoker.protocol.transcript import Transcript
 
 HEADS = 3
@@ -30,9 +31,11 @@ REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
 CORRECTION = 0.02
 """A surprise moves the capacity this far, since stated sizes have been wrong."""
+STORE_LEAST = 0.2
+"""Of its stated size. A store may keep several copies, or serve other pools too."""
 HITS_KEPT = 32
-STORE_SHARE = 0.85
-"""A shared store evicts by the whole pool's writes, so refreshes must come earlier."""
+REFRESH_FROM, REFRESH_BY = 0.7, 0.85
+"""In a shared store's age of eviction. Until the second, a refresh waits for room in the GPU."""
 UNADVISED = Advice(ranks=((0.0, 1.0), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003)))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
 UNADVISED_S = 8.0
@@ -57,7 +60,7 @@ class Context:
 
     chat: str
     transcript: Transcript | None
-    """None once the chat is over. Its blocks may still take room."""
+    """None once the chat is over or its context is lost, since only a refresh needs it."""
     count: int = 0
     digest: int = 0
     """Of its last prompt. A client may send the reply back in another form."""
@@ -67,6 +70,8 @@ class Context:
     prompt_k: float = 0.0
     """Without the reply, of which a chat template may leave out the reasoning."""
     heads: tuple[Head, ...] = ()
+    shared_k: float = 0.0
+    """The part that other chats have brought to a shared store."""
     held_k: float = 0.0
     """How much of it is cached, or is being computed. 0: it is lost."""
     evicted: bool = False
@@ -82,6 +87,11 @@ class Context:
     def size_k(self, transcript: Transcript, k_per_byte: float) -> float:
         """Of a later prompt of this chat."""
         return max(self.k + (transcript.sizes[-1] - self.size) * k_per_byte, self.prompt_k, 1e-3)
+
+    @property
+    def stored_k(self) -> float:
+        """What it adds to a shared store."""
+        return max(self.held_k - self.shared_k, 0.0)
 
     def rank_at(self, now: float) -> float:
         ranks = (self.advice and self.advice.ranks) or UNADVISED.ranks
@@ -106,7 +116,12 @@ class ShadowCache:
         self.tiered = beyond > instance.cache_tokens
         self.orders: list[CacheOrder] = []
         self.working, self.working_k, self.pinned_k, self.evict_age_s = 0, 0.0, 0.0, 3600.0
-        self._ranked, self._costs, self._shared = ranked, PRIOR, False
+        self.stored_k = self.kept_k = 0.0
+        self._ranked, self._costs, self._memory_k = ranked, PRIOR, instance.cache_tokens / 1000
+        self._store: PoolPlan | None = None
+        self._waste: deque[tuple[float, float]] = deque()
+        """When chats ended, and what they left in a shared store."""
+        self._waste_k = 0.0
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._heads: dict[int, Head] = {}
         self._ended: OrderedDict[Context, None] = OrderedDict()
@@ -159,6 +174,8 @@ class ShadowCache:
         context.used_s = now
         if context.held_k:
             self._touch(context, now)
+        elif not context.users:
+            context.transcript = None
 
     def fill(
         self, context: Context, transcript: Transcript, k: float, whole_k: float, now: float
@@ -183,7 +200,7 @@ class ShadowCache:
         context.held_k = k
         self._touch(context, now)
         while (excess_k := self._used_k - self.capacity_k) > 0 and (victim := self._next_to_go()):
-            if victim is context:
+            if victim is context or self._store:
                 break
             victim.evicted = True
             if self._own_k(victim) > excess_k + self.block_k:  # A context goes from its tail.
@@ -217,16 +234,13 @@ class ShadowCache:
         """A shared store has one copy of a context, which counts where its chat has `moved`."""
         self.orders.append(Evict(chat))
         if context := self._chats.pop(chat, None):
-            self._bury(context)
             if moved and not context.users:
                 self._drop(context)
+            self._bury(context)
 
-    def share(self, shared: bool) -> None:
-        """With a shared store, this is the picture of one server's part of it."""
-        if shared != self._shared:
-            factor = STORE_SHARE if shared else 1 / STORE_SHARE
-            self._shared, self._stated_k = shared, self._stated_k * factor
-            self.capacity_k *= factor
+    def follow(self, plan: PoolPlan) -> None:
+        """With a shared store, this is the picture of the chats that were last on this server."""
+        self._store = plan if plan.shared else None
 
     def check(
         self, context: Context, expected_k: float, cached_k: float, used_s: float, sent_s: float
@@ -234,13 +248,18 @@ class ShadowCache:
         """Correct the picture by what the engine had of a context that was idle in that time.
 
         Returns a time by which the cache was emptied: two contexts were gone, and none lasted."""
+        if self._store and not context.count:  # Only the host had an opinion.
+            return -inf
         error_k = 2 * self.block_k + context.k / 8
         missed = cached_k < min(expected_k, context.prompt_k) - error_k
         if missed:
-            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP, 1.0)
+            least_k = self._stated_k * (STORE_LEAST if self._store else KEEP)
+            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), least_k, 1.0)
         elif context.evicted and min(cached_k, context.prompt_k) > expected_k + error_k:
             self.capacity_k = min(self.capacity_k * (1 + CORRECTION), self._most_k)
         context.evicted = False
+        if self._store:  # It outlives the engine's restart.
+            return -inf
         if not missed:
             if cached_k > error_k + sum(map(_K, context.heads)):
                 self._hits.append((used_s, sent_s))
@@ -255,9 +274,7 @@ class ShadowCache:
 
     def to_refresh(self, now: float) -> Context | None:
         """The next context that the engine would soon evict, and should not."""
-        while self._idle and self._used_k - self._doomed_k > (1 - MARGIN) * self.capacity_k:
-            if now < self._idle.peek()[0] + REFRESH_GAP_S:
-                break
+        while self._idle and self._is_next_due(now):
             context = self._idle.pop()
             self._doomed[context] = self._own_k(context)
             self._doomed_k += self._doomed[context]
@@ -281,6 +298,8 @@ class ShadowCache:
         self.working, self.working_k = len(working), together_k(working)
         self.pinned_k = together_k([context for context in working if context.users])
         self._price, self._costs = 0.0, costs
+        if self._store:
+            return self._review_store(self._store, working, now)
         excess_k = max(self._used_k, (1 - MARGIN) * self.capacity_k) - KEEP * self.capacity_k
         if self._used_k > KEEP**2 * self.capacity_k and not self._ranked:
             idle = [
@@ -299,6 +318,34 @@ class ShadowCache:
         assert self._used_k > -1e-3 and self.working_k >= 0 and self.pinned_k >= 0
         assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
 
+    def _is_next_due(self, now: float) -> bool:
+        if not (store := self._store):
+            is_full = self._used_k - self._doomed_k > (1 - MARGIN) * self.capacity_k
+            return is_full and now >= self._idle.peek()[0] + REFRESH_GAP_S
+        used_s, context = self._idle.peek()
+        fits = context.users or self.pinned_k + context.held_k < self._memory_k
+        return now > used_s + (REFRESH_FROM if fits else REFRESH_BY) * store.store_age_s
+
+    def _review_store(self, store: PoolPlan, working: list[Context], now: float) -> None:
+        gone_s, self._price = now - store.store_age_s, store.least_worth
+        while self._waste and self._waste[0][0] < gone_s:
+            self._waste_k -= self._waste.popleft()[1]
+        for context in [c for c in self._doomed if c.used_s < gone_s and not c.users]:
+            context.evicted = True
+            self._drop(context)
+        while self._idle and self._idle.peek()[0] < gone_s:
+            self._drop(self._idle.peek()[1])
+        for context in [context for context in self._ended if not context.users]:
+            self._waste_k += (left_k := context.stored_k)
+            if self._waste and self._waste[-1][0] == now:
+                left_k += self._waste.pop()[1]
+            self._waste.append((now, left_k))
+            self._drop(context)
+        held = [*self._idle, *self._doomed]
+        self.stored_k = self._waste_k + sum([context.stored_k for context in held])
+        self.kept_k = sum([c.stored_k for c in self._idle if self._worth(c) > self._price])
+        self.working_k = sum([max(c.k - c.shared_k, c.stored_k) for c in working])
+
     def _fit_heads(self, heads: tuple[Head, ...], sizes: Sequence[int], whole_k: float) -> None:
         """A head's size is a guess from its bytes. If the guesses leave too little for the rest of
         a prompt, they are too high, and each new holder would seem to take no room, or to free it.
@@ -315,7 +362,7 @@ class ShadowCache:
     def _touch(self, context: Context, now: float) -> None:
         """A request keeps its blocks in the first tier. In the host's they age while it runs."""
         self._doomed_k -= self._doomed.pop(context, 0.0)
-        if context.users and not self.tiered:
+        if context.users and not (self.tiered or self._store):
             self._idle.discard(context)
         else:
             self._idle.put(context, context.rank if self._ranked else now)
@@ -354,6 +401,8 @@ class ShadowCache:
                 self._drop(next(iter(self._ended)))
 
     def _drop(self, context: Context) -> None:
+        if not context.users:
+            context.transcript = None
         self._ended.pop(context, None)
         self._idle.discard(context)
         self._doomed_k -= self._doomed.pop(context, 0.0)

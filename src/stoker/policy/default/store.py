@@ -5,11 +5,11 @@ that changes server shows whether the new one found what only the old one had co
 """
 
 from collections.abc import Sequence
-from math import log2
+from math import exp, log2
 
 from stoker.policy.default.progress import AgentProgress
 from stoker.protocol.outcomes import Timing
-from stoker.protocol.signals import Demand
+from stoker.protocol.signals import UNLIMITED, Demand, Load, PoolPlan
 
 PROBE_SHARE, PROBE_MAX_S = 0.001, 2.0
 """A probe moves a chat just to see. Those that miss may take this share of the pool's time, and
@@ -22,6 +22,34 @@ FOUND_MIN, MOVES_MIN = 0.8, 2.5
 """A pool shares a store while so many of its moved chats are found, among at least so many."""
 FADING = 0.97
 """Each sample leaves this much of the weight of those before it."""
+FULL, KEPT = 0.97, 0.8
+"""The share of a store that contexts are taken to fill, and the share that is refreshed. The rest
+is what ended chats leave behind, and the less there is of that, the more often refreshes come."""
+AGE_MIN_S, OVERFILL = 20.0, 0.01
+"""For each such share of the store too much, the age of eviction falls by a second a second."""
+WORTH_GAIN, WORTH_MIN = 1.5, 1e-10
+
+
+class StorePlan:
+    """The global controller's books of one store, which evicts the least recently used."""
+
+    def __init__(self, now: float) -> None:
+        self._age_s, self._worth, self._read_s = AGE_MIN_S, WORTH_MIN, now
+        self._has_filled = False
+
+    def update(self, plan: PoolPlan, loads: Sequence[Load], now: float) -> None:
+        passed_s, self._read_s = min(now - self._read_s, 2.0), now
+        capacity_k = sum(load.cache_k for load in loads) + 1e-3
+        over = sum(load.stored_k for load in loads) / capacity_k - FULL
+        self._has_filled |= over > 0
+        self._age_s += passed_s * min(max(-over / OVERFILL, -self._age_s / 100), 1.0)
+        self._age_s = max(self._age_s, AGE_MIN_S)
+        kept = sum(load.kept_k for load in loads) / capacity_k
+        self._worth = min(
+            max(self._worth * exp(WORTH_GAIN * passed_s * (kept - KEPT)), WORTH_MIN), 1
+        )
+        plan.store_age_s = self._age_s if self._has_filled else UNLIMITED
+        plan.least_worth = self._worth
 
 
 class StoreWatch:

@@ -1,11 +1,11 @@
 """A model server's books of prices: what its steps are worth now, and whether a peer is cheaper."""
 
 from collections.abc import Mapping
-from math import log
+from math import inf, log
 
 from stoker.policy.default.fit import Engine
 from stoker.policy.default.pacing import PacedRequest
-from stoker.policy.default.prices import Quote, load_time_s, need_of, price_of
+from stoker.policy.default.prices import REPLY_TOKENS, Need, Quote, load_time_s, need_of, price_of
 from stoker.policy.default.shadow import together_k
 from stoker.protocol.signals import Instance, Load, PoolPlan
 
@@ -13,6 +13,11 @@ REPRICE_S = 1.0
 """A reply that goes on and on uses up its turn's slack, and others should then keep away."""
 DEARER, GAIN = 1.2, 1.1
 """A step that costs so many times what its host expected moves, if a peer is this much cheaper."""
+LOOK_TOKENS, LOOK_SHARE, MOVE_GAIN = 400, 0.15, 1.25
+"""A reply is looked at again after so many tokens, or that share of its length if that is more. It
+moves if the rest would be this much cheaper on a peer."""
+REST_TOKENS_MAX = 2000
+"""Loads change before more have been decoded."""
 LEAD_S = 0.3
 """In the queue, a step passes those that came so long before it, for each factor e in price. So
 none is passed for more than a few seconds."""
@@ -30,7 +35,7 @@ class Tariff:
         self._repriced_s = 0.0
 
     def add(self, request: PacedRequest) -> None:
-        self.requests[request] = price = price_of(request.hint, self.plan, request.k)
+        self.requests[request] = price = price_of(request.hint, self.plan, request.k, request.made)
         self.total += price
 
     def remove(self, request: PacedRequest) -> None:
@@ -42,10 +47,29 @@ class Tariff:
         if not self.requests or now < self._repriced_s + REPRICE_S:
             return
         for request in self.requests:
-            sent, waited_s = request.sent, now - request.came_s
-            tokens = self._engine.steps - sent.before.steps if sent.decoding_k else 0.0
+            tokens, waited_s = self._tokens(request), now - request.came_s
             self.requests[request] = price_of(request.hint, self.plan, request.k, tokens, waited_s)
         self.total, self._repriced_s = sum(self.requests.values()), now
+
+    def is_due(self, request: PacedRequest) -> bool:
+        """Whether its reply has grown enough to be looked at again."""
+        if (tokens := self._tokens(request)) < request.look_at:
+            return False
+        request.look_at = tokens + max(LOOK_TOKENS, LOOK_SHARE * tokens)
+        return True
+
+    def peer_for_rest(
+        self, request: PacedRequest, mine: Load, peers: Mapping[str, Load], common_k: float
+    ) -> str | None:
+        """Of a reply that is under way. A long one is taken to be about half done."""
+        plan, tokens, k = self.plan, self._tokens(request), request.k
+        left = min(max(REPLY_TOKENS, tokens), REST_TOKENS_MAX)
+        need = Need(self.requests[request], left, plan.costs.decode(k), 0.0, 0.0)
+        here = Quote(self._instance, mine, plan).cost(need, 0.0, 0.0, has_slot=True)
+        again_k = self._instance.block_tokens / 2000
+        need.own_k = k - common_k
+        need.new_s = plan.costs.request(k) + plan.costs.prefill(k - again_k, k)
+        return self._cheapest(need, peers, here / MOVE_GAIN, 0.0, load_time_s(plan, need.own_k))
 
     def memory_k(self) -> float:
         return together_k([request.context for request in self.requests])
@@ -70,11 +94,38 @@ class Tariff:
             load_s = load_time_s(plan, request.done_k - common_k)
         else:
             miss_s += plan.costs.prefill(common_k, request.done_k)
-        best, least, quotes = None, here / GAIN, self._quotes
+        return self._cheapest(need, peers, here / GAIN, miss_s, load_s)
+
+    def peer_with_room(
+        self, request: PacedRequest, peers: Mapping[str, Load], common_k: float
+    ) -> str | None:
+        """For a step that has waited too long for a slot here, however cheap it is."""
+        need = need_of(request.hint, self.plan, request.k, common_k)
+        slots = self._instance.slots
+        roomy = {
+            name: load
+            for name, load in peers.items()
+            if self._quote(name, load).steps < slots and load.backlog_s < 1 > load.memory_fill
+        }
+        return self._cheapest(need, roomy, inf, 0.0, load_time_s(self.plan, need.own_k))
+
+    def _quote(self, name: str, load: Load) -> Quote:
+        if (quote := self._quotes.get(name)) is None:
+            quote = self._quotes[name] = Quote(self._instance, load, self.plan)
+        return quote
+
+    def _tokens(self, request: PacedRequest) -> float:
+        sent = request.sent
+        return request.made + (self._engine.steps - sent.before.steps if sent.decoding_k else 0.0)
+
+    def _cheapest(
+        self, need: Need, peers: Mapping[str, Load], least: float, miss_s: float, load_s: float
+    ) -> str | None:
+        """The peer on which it would cost the least, if that is under `least`. It is booked."""
+        best = None
         for name, load in peers.items():
-            quote = quotes[name] = quotes.get(name) or Quote(self._instance, load, plan)
-            if (cost := quote.cost(need, miss_s, load_s)) < least:
+            if (cost := self._quote(name, load).cost(need, miss_s, load_s)) < least:
                 best, least = name, cost
         if best is not None:
-            quotes[best].book(need, miss_s)
+            self._quotes[best].book(need, miss_s)
         return best
