@@ -143,11 +143,7 @@ class PoolUse:
 
     def cut_in_s(self, step: StepInfo, line: Line) -> float:
         """How long the line must save up for one agent that cuts in."""
-        if (
-            not self.plan.cached
-            or line.limit == inf
-            or (self.plan.spacious and step.agent.notes.chat)
-        ):
+        if not self.plan.cached or line.limit == inf or self.plan.spacious:
             return 0.0
         part = line.limit / sum(each.fleet_limit for each in self.lines())
         k = step.agent.notes.context_bytes * self.plan.costs.k_per_byte

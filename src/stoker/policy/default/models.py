@@ -119,7 +119,8 @@ class ModelScheduler(BaseScheduler):
         assert job.chat is not None and transcript is not None
         context, declined = cache.find(job.chat, transcript), job.notes is not None
         k = context.size_k(transcript, self._fit.costs.k_per_byte) + job.made_tokens / 1000
-        done_k = k if job.made_tokens else cache.cached_k(context, transcript)
+        is_kept = job.made_tokens and (declined or self._pacer.plan.shared)
+        done_k = k if is_kept else cache.cached_k(context, transcript)
         if hint.outlook:
             done_k = max(done_k, hint.outlook.stored_k)
             hint.outlook.stored_k = done_k  # A peer would not know.
@@ -128,7 +129,7 @@ class ModelScheduler(BaseScheduler):
         done_k = cache.whole(min(done_k, k))
         due_s = self._pacer.due_s(hint, self._token_s.value, now)
         job.notes = PacedRequest(context, transcript, hint, k, done_k, now, context.used_s, due_s)
-        job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
+        job.notes.may_slice, job.notes.sent = self._slices and not job.made_tokens, Sent(now)
         job.notes.made = job.made_tokens
         job.notes.shared = len(context.heads) if context.held_k else 0
         self._jobs, self._jobs_k = self._jobs + 1, self._jobs_k + k
@@ -172,7 +173,7 @@ class ModelScheduler(BaseScheduler):
                     del self._ready[job]
                     job.engine_priority = self._send(request, request.k, True, now)
                     self._running[request] = job
-                    if pacer.plan.shared and job.hint.outlook and self._interrupts:
+                    if job.hint.outlook and self._interrupts:
                         job.interruptible, request.look_at = True, request.made + LOOK_TOKENS
                     self._share(request, now)
                     return job

@@ -248,18 +248,18 @@ class ShadowCache:
         """Correct the picture by what the engine had of a context that was idle in that time.
 
         Returns a time by which the cache was emptied: two contexts were gone, and none lasted."""
-        if self._store and not context.count:  # Only the host had an opinion.
-            return -inf
         error_k = 2 * self.block_k + context.k / 8
+        if self._store:
+            self._check_store(
+                context, cached_k + error_k > min(context.prompt_k, expected_k), cached_k
+            )
+            return -inf
         missed = cached_k < min(expected_k, context.prompt_k) - error_k
         if missed:
-            least_k = self._stated_k * (STORE_LEAST if self._store else KEEP)
-            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), least_k, 1.0)
+            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP, 1.0)
         elif context.evicted and min(cached_k, context.prompt_k) > expected_k + error_k:
             self.capacity_k = min(self.capacity_k * (1 + CORRECTION), self._most_k)
         context.evicted = False
-        if self._store:  # It outlives the engine's restart.
-            return -inf
         if not missed:
             if cached_k > error_k + sum(map(_K, context.heads)):
                 self._hits.append((used_s, sent_s))
@@ -326,15 +326,22 @@ class ShadowCache:
         fits = context.users or self.pinned_k + context.held_k < self._memory_k
         return now > used_s + (REFRESH_FROM if fits else REFRESH_BY) * store.store_age_s
 
+    def _check_store(self, context: Context, as_expected: bool, cached_k: float) -> None:
+        """Only a context that this server had last says how large the store is."""
+        if context.evicted and cached_k > context.shared_k + 2 * self.block_k:
+            self.capacity_k *= 1 + CORRECTION
+        elif context.count and not (context.evicted or as_expected):
+            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * STORE_LEAST)
+        context.evicted = False
+
     def _review_store(self, store: PoolPlan, working: list[Context], now: float) -> None:
         gone_s, self._price = now - store.store_age_s, store.least_worth
         while self._waste and self._waste[0][0] < gone_s:
             self._waste_k -= self._waste.popleft()[1]
-        for context in [c for c in self._doomed if c.used_s < gone_s and not c.users]:
-            context.evicted = True
-            self._drop(context)
-        while self._idle and self._idle.peek()[0] < gone_s:
-            self._drop(self._idle.peek()[1])
+        for context in (*self._doomed, *self._idle):
+            if context.used_s < gone_s and not context.users:
+                context.evicted = True
+                self._drop(context)
         for context in [context for context in self._ended if not context.users]:
             self._waste_k += (left_k := context.stored_k)
             if self._waste and self._waste[-1][0] == now:

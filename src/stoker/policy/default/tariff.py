@@ -63,13 +63,15 @@ class Tariff:
     ) -> str | None:
         """Of a reply that is under way. A long one is taken to be about half done."""
         plan, tokens, k = self.plan, self._tokens(request), request.k
-        left = min(max(REPLY_TOKENS, tokens), REST_TOKENS_MAX)
+        left = min(max(REPLY_TOKENS, tokens), REST_TOKENS_MAX * (1 if plan.shared else 4))
         need = Need(self.requests[request], left, plan.costs.decode(k), 0.0, 0.0)
         here = Quote(self._instance, mine, plan).cost(need, 0.0, 0.0, has_slot=True)
         again_k = self._instance.block_tokens / 2000
         need.own_k = k - common_k
         need.new_s = plan.costs.request(k) + plan.costs.prefill(k - again_k, k)
-        return self._cheapest(need, peers, here / MOVE_GAIN, 0.0, load_time_s(plan, need.own_k))
+        if plan.shared:
+            return self._cheapest(need, peers, here / MOVE_GAIN, 0.0, load_time_s(plan, need.own_k))
+        return self._cheapest(need, peers, here / MOVE_GAIN, plan.costs.prefill(common_k, k), 0.0)
 
     def memory_k(self) -> float:
         return together_k([request.context for request in self.requests])
