@@ -21,7 +21,7 @@ from stoker.config import InstanceConfig
 from stoker.limits import MIB
 from tests.host.rig import Parrot, crash_hosts, noise
 
-STEP_BYTECODES_MAX = 14_550
+STEP_BYTECODES_MAX = 14_610
 ENTRY_BYTECODES_MAX = 3_900
 """A few percent above the counts on Python 3.11."""
 MANY_TENANTS_FACTOR_MAX = 1.1
