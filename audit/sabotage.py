@@ -9,7 +9,12 @@ from stoker.ledger.binary import find_etcd
 
 _BARRIER = "await self._barrier(manager.shard, naming.key_of(manager.shard, request))"
 EDITS = {
-    "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
+    "fence": [
+        ("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)"),
+        ("host/storage/frame_writer.py", ".txn(guards, [tip", ".txn([], [tip"),
+    ],
+    "log-closing": [("ledger/frame_keys.py", "sorted(set(owners)) if owner]", "()]")],
+    "frame-sync": [("frames/journal.py", "data)\n        self._files.sync(number)", "data)")],
     "moved-log": [("host/storage/records.py", 'b"deleted", b"log", ', 'b"deleted", ')],
     "take-fence": [("host/shards/heads.py", ".txn(guards, puts", ".txn([], puts")],
     "owner-versions": [("host/shards/heads.py", "puts + new_versions(new.items())", "puts")],
@@ -72,8 +77,8 @@ EDITS = {
     ],
     "tenants": [("host/serving/service.py", "request.tenant not in (None, found.tenant)", "False")],
     "blob-majority": [("blobs/quorum.py", "len(members) // 2 + 1", "1")],
-    "blob-sync": [("blobs/store.py", "files.sync(draft)", "pass")],
-    "blob-folder-sync": [("blobs/store.py", "files.sync(folder)", "pass")],
+    "blob-sync": [("blobs/batch.py", "files.sync(draft)", "pass")],
+    "blob-folder-sync": [("blobs/batch.py", "files.sync(folder)", "pass")],
     "blob-root-sync": [("blobs/store.py", 'files.sync("")', "pass")],
     "blob-next-member": [("blobs/quorum.py", "self._members[::-1]", "self._members[:1]")],
     "blob-checksum": [("blobs/names.py", "return name.endswith(", "return True or name.endswith(")],

@@ -82,3 +82,18 @@ async def test_an_erasure_that_waits_for_the_disk_holds_up_no_other_write():
     may_end.set()
     erasing.join()
     assert [*disk.scan()] == store.names() == [*new]
+
+
+@simulated
+async def test_two_members_that_have_restarted_do_not_copy_each_others_garbage():
+    rig = Rig()
+    (first, second, _), (store, kept) = rig.members, await stored(rig, *[10] * 100)
+    _, garbage = await stored(rig, *[10] * 200)
+    await store.delete([*garbage])
+    with first.stopped():  # It forgets the deletion, and still has the files.
+        pass
+    with second.stopped():
+        second.disk = SimDisk()
+    await asyncio.sleep(5)
+    assert (await store.members())[second.name].caught_up
+    assert set(second.store.names()) == set(kept)

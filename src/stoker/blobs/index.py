@@ -16,7 +16,7 @@ class Index:
     def __init__(self) -> None:
         self.digests = [0] * BUCKETS
         """Each bucket's digest: the exclusive or of its names' hashes."""
-        self.size_bytes = 0
+        self.size_bytes = self._length = 0
         self._buckets: defaultdict[int, dict[str, int]] = defaultdict(dict)
         """Each name's generation, which is higher for newer ones."""
         self._shards: defaultdict[int, dict[str, int]] = defaultdict(dict)
@@ -28,7 +28,7 @@ class Index:
         return chain.from_iterable(self._shards.values())
 
     def __len__(self) -> int:
-        return sum(map(len, self._shards.values()))
+        return self._length
 
     def add(self, name: str, generation: int = 0) -> None:
         if name not in self:
@@ -44,6 +44,7 @@ class Index:
         parsed, hashed = parse_name(name), _hash(name)
         self.digests[hashed % BUCKETS] ^= hashed
         self.size_bytes += sign * parsed.size
+        self._length += sign
         return self._buckets[hashed % BUCKETS], self._shards[parsed.shard]
 
     def in_shard(self, shard: int) -> list[str]:

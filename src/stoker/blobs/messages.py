@@ -57,14 +57,23 @@ class CompareBlobs(BlobMessage, tag="Compare"):
     start: Annotated[int, Meta(ge=0)]
 
 
+class WhichDeleted(BlobMessage):
+    """The answer names those of these that the member has been told to delete."""
+
+    names: list[str]
+
+
+Direct = PutBlob | Link | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs | WhichDeleted
+
+
 class Relay(BlobMessage):
     """Pass a request on to a member that the sender cannot reach. Its blobs are in this one."""
 
     to: str
-    request: PutBlob | Link | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs
+    request: Direct
 
 
-Request = PutBlob | Link | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs | Relay
+Request = Direct | Relay
 
 
 def unwrapped(request: Request) -> Request:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Protocol, TypeVar
 
-from stoker.blobs.calls import ask, batches, bytes_moved
+from stoker.blobs.calls import BATCH_BLOBS, ask, batches, bytes_moved, member_timeout
 from stoker.blobs.copying import Copier
 from stoker.blobs.groups import GroupCommit
 from stoker.blobs.index import BUCKETS
@@ -28,6 +28,7 @@ from stoker.blobs.messages import (
     PutBlob,
     Relay,
     Request,
+    WhichDeleted,
     unwrapped,
 )
 from stoker.blobs.names import BLOB_BYTES_MAX
@@ -43,6 +44,7 @@ _COMPARING_SHARE = 0.02
 _RETRY_S = 0.5
 _ARRIVAL_S = 0.5
 """What another member has only just been sent is probably on its way here too."""
+_ASKING_S, _NAMES_A_CALL = 1.0, 20_000
 _ERASE_EVERY_S = 5.0
 _REMEMBER_S = 1200.0
 """Long enough for a shard's owner to repeat a deletion that some member missed."""
@@ -144,6 +146,8 @@ class BlobServer:
                 compare = partial(store.differences, request.digests, request.start)
                 page, next_bucket = await offload(compare)
                 return BlobAnswer([*page], next_bucket, generations=[*page.values()])
+            case WhichDeleted():
+                return BlobAnswer(names=await offload(partial(store.deleted_among, request.names)))
             case Relay():
                 return await self._relay(request)
         return BlobAnswer()
@@ -229,6 +233,8 @@ class BlobServer:
                 left += wanted
                 await asyncio.sleep(_ARRIVAL_S)
                 wanted = await self._offload(partial(self._store.lacking, wanted))
+                if len(wanted) > BATCH_BLOBS:
+                    wanted = await self._without_deleted(wanted, peer)
                 self._lacking.update(wanted)
                 await self._copier.copy(peer, wanted)
             self._copied_after[peer.name] = damage
@@ -237,6 +243,19 @@ class BlobServer:
         except OSError as error:
             log.warning("cannot copy blobs from %s: %s", peer.name, error.strerror)
         return True
+
+    async def _without_deleted(self, wanted: list[str], holder: BlobServerLink) -> list[str]:
+        """A restart forgets what was deleted, so two members that have restarted would otherwise
+        copy each other's garbage. A member that does not answer at once is not waited for."""
+        for peer in (each for each in self._peers if each is not holder):
+            with suppress(BlobsUnavailable, TimeoutError):
+                for start in range(0, len(wanted), _NAMES_A_CALL):
+                    async with member_timeout(_ASKING_S):
+                        answer = await ask(
+                            peer, WhichDeleted(wanted[start : start + _NAMES_A_CALL])
+                        )
+                    await self._offload(partial(self._store.pass_over, answer.names, self._clock()))
+        return await self._offload(partial(self._store.lacking, wanted))
 
     def _take_stock(self, wanted: list[str]) -> list[str]:
         """Look for files that have gone or can be read again, and return what it still lacks."""

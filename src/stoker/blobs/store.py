@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import count, takewhile
 
+from stoker.blobs.batch import FileBatches
 from stoker.blobs.bodies import Bodies
 from stoker.blobs.files import Files
 from stoker.blobs.index import Index
@@ -41,8 +42,11 @@ class Store:
     takes recent deletions back, which is always safe: the shard's owner deletes them again.
     """
 
-    def __init__(self, files: Files, reserve_bytes: int) -> None:
+    def __init__(
+        self, files: Files, reserve_bytes: int, batches: FileBatches | None = None
+    ) -> None:
         self._files = files
+        self._batches = batches or FileBatches(files)
         self._reserve_bytes = reserve_bytes
         self._lock = threading.Lock()
         """For what is in memory. It is never held across a system call."""
@@ -193,8 +197,7 @@ class Store:
             self.erase(oldest)
 
     def _write_durably(self, blobs: Mapping[str, bytes | str], is_copy: bool) -> None:
-        """Each name has its bytes, or another name to link to. Each phase covers all the files, so
-        that they share the file system's commits."""
+        """Each name has its bytes, or another name to link to."""
         files, folders = self._files, sorted({name.partition("/")[0] for name in blobs})
         drafts = {name: f"{name}.{next(self._drafts)}{_DRAFT}" for name in blobs}
         try:
@@ -203,11 +206,7 @@ class Store:
                     files.make_folder(folder)
                 files.sync("")
                 self._folders.update(new)
-            for name, draft in drafts.items():
-                data = blobs[name]
-                files.link(data, draft) if isinstance(data, str) else files.write(draft, data)
-            for draft in drafts.values():
-                files.sync(draft)
+            self._batches.write_synced({draft: blobs[name] for name, draft in drafts.items()})
             for name, draft in drafts.items():
                 with self._file_lock(name):
                     files.rename(draft, name)
@@ -215,8 +214,7 @@ class Store:
                 if isinstance(blobs[name], str):
                     with suppress(FileNotFoundError):  # It stays if the two were one file already.
                         files.remove(draft)
-            for folder in folders:
-                files.sync(folder)
+            self._batches.sync_folders(folders)
         except OSError:
             self._folders.difference_update(folders)  # They may have been removed.
             for draft in drafts.values():
@@ -240,14 +238,14 @@ class Store:
             self._deleted_bytes -= parse_name(name).size
         self._unlinked.discard(name)
 
-    def read(self, names: Iterable[str], background: bool = False) -> dict[str, bytes]:
+    def read(self, names: Sequence[str], background: bool = False) -> dict[str, bytes]:
         """Read the blobs of which this member has a whole copy. A `background` read leaves nothing
         in the page cache, from which it would otherwise push etcd's file."""
-        found = {name: data for name in names if (data := self._read(name)) is not None}
-        for name in found if background else ():
-            with suppress(OSError):
-                self._files.uncache(name)
-        return found
+        held = [name for name in names if name in self._held] if background else []
+        read = self._batches.read_uncached(held)
+        whole = {name: data for name, data in read.items() if is_whole(name, data)}
+        found = ((name, whole[name] if name in whole else self._read(name)) for name in names)
+        return {name: data for name, data in found if data is not None}
 
     def _read(self, name: str) -> bytes | None:
         """Any name with its body will do. So a manifest can keep the names that it was made with,
@@ -322,6 +320,18 @@ class Store:
                     self._forget(name)
                     if not cleared:
                         self._erased[name] = deleted_at
+
+    def deleted_among(self, names: Iterable[str]) -> list[str]:
+        """Those that it knows to be needed no more."""
+        gone = (name for name in names if name in self._deleted or name in self._erased)
+        return [name for name in gone if name not in self._cleared]
+
+    def pass_over(self, names: Iterable[str], now: float) -> None:
+        """Do not copy these, which another member knows to be deleted. It removes no file."""
+        for name in names:
+            with self._lock:
+                if name not in self._damaged and name not in self._cleared and self.lacking([name]):
+                    self._erased[name] = now
 
     def forget_erased(self, deleted_by: float) -> None:
         for name in self._oldest(self._erased, deleted_by):

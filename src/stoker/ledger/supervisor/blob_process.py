@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from stoker.blobs.files import DiskFiles
+from stoker.blobs.helpers import IDLE_S, HelpedBatches
 from stoker.blobs.server import BlobServer
 from stoker.blobs.store import Store
 from stoker.blobs.wire import serve_connection
@@ -19,9 +20,16 @@ _THREADS = 64
 """Enough that reads find one while many writes wait for a slow disk."""
 
 
+async def _keep_closing_idle(batches: HelpedBatches) -> None:
+    while True:
+        await asyncio.sleep(IDLE_S)
+        await asyncio.to_thread(batches.close_idle)
+
+
 async def _serve(spec: ServerSpec) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREADS))
-    store = Store(DiskFiles(Path(spec.folder)), spec.ledger.quota_bytes * 5 // 4 + _ETCD_LOG_BYTES)
+    batches = HelpedBatches(files := DiskFiles(Path(spec.folder)), Path(spec.folder))
+    store = Store(files, spec.ledger.quota_bytes * 5 // 4 + _ETCD_LOG_BYTES, batches)
     peers = [each for each in remote_members(spec.ledger, spec.tls) if each.name != spec.member]
     with_headroom = spec.ledger.blob_quota_bytes * 5 // 4
     server = BlobServer(store, peers, secrets.token_hex(8), quota_bytes=with_headroom)
@@ -29,6 +37,7 @@ async def _serve(spec: ServerSpec) -> None:
     tls: ssl.SSLContext | None = server_context(spec.tls) if spec.tls else None
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(server.run())
+        tasks.create_task(_keep_closing_idle(batches))
         async for accepted in connections():
             tasks.create_task(serve_connection(accepted, tls, greeting, server.answer))
 
