@@ -100,6 +100,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Draining at a signal](draining-at-a-signal.md)
 - [Replaying before a handover](replaying-early.md)
 - [Noticing a host that has ended](refused-hosts.md)
+- [Standbys](standbys.md)
+- [Reading the rows last](rows-last.md)
 - [Shares of shards](shares-of-shards.md)
 - [Starved hosts, and clients in an outage](starved-hosts.md)
 - [A host that is short of CPU](overloaded-hosts.md)

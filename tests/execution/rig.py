@@ -42,10 +42,10 @@ class Core:
         start = RunStart(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0, 0, rules)
         return self.begin(start._replace(chats=chats), journal)
 
-    def begin(self, start, journal, early=False):
+    def begin(self, start, journal, is_open=False):
         self._due[task := AgentTask(start, self.version)] = 1 + len(journal)
-        order = StartAgent(task, list(journal), bool(journal))
-        (self.executor.start_early if early else self.executor.start)(order)
+        order = StartAgent(task, list(journal), bool(journal), is_open)
+        self.executor.start(order)
         return task
 
     def answer(self, task, call, value=None, status=OutcomeStatus.OK, **fields):

@@ -203,7 +203,7 @@ def noise(seed, size):
     return Random(seed).randbytes(size // 2).hex()
 
 
-def simulated(**fields):
+def simulated(slots=None, **fields):
     """Runs `async def test(c, ...)` in virtual time. `c` is the cluster, with `c.runs`."""
 
     def decorate(test):
@@ -213,6 +213,8 @@ def simulated(**fields):
                 [InstanceConfig(name=f"model-{n}", pool="model"), InstanceConfig(name=f"box-{n}")]
                 for n in range(2)
             ]
+            for _, box in instances if slots else ():
+                box.slots = slots
             config = sim.layout("rig", instances, **{"shards": 4, **fields})
             async with sim.SimCluster(config, make_app(runs), Parrot, seed) as cluster:
                 cluster.runs, cluster.user = runs, cluster.client(timeout_s=60)

@@ -41,6 +41,8 @@ from stoker.host.shards.maintenance import ShardMaintenance
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.standby.feeder import Feeder
+from stoker.host.standby.follower import Follower
 from stoker.host.stats import host_stats
 from stoker.host.storage.privacy import record_private
 from stoker.host.storage.records import Head
@@ -54,6 +56,7 @@ from stoker.protocol.grace import Counted
 from stoker.protocol.messages import Message
 from stoker.protocol.operations import CatchUp, Operation
 from stoker.protocol.signals import Summary
+from stoker.protocol.standby import Copied, Copying
 from stoker.settings import REMOVED_PRIVATE
 
 TICK_MAX_S = 0.1
@@ -114,7 +117,13 @@ class Host:
             ctx, rt, self._owned_shards, self._open_ledger, program.versions()
         )
         self._cleanup = Cleanup(ctx, rt, peers, self._open_ledger)
-        self._ownership = Ownership(ctx, peers, self._owned_shards, self._on_moved)
+        self._feeder = Feeder(
+            rt, ctx.incarnation, peers.heirs if ctx.cluster.replay_early else dict
+        )
+        self._ownership = Ownership(
+            ctx, peers, self._owned_shards, self._feeder, self._stopping.must_leave, self._on_moved
+        )
+        self._follower = Follower(rt, self._owned_shards.takeovers, peers, self._ownership)
         rt.wall = peers.wall
         peers.prepared = lambda: (
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
@@ -186,6 +195,8 @@ class Host:
         plan, monitor = partial(plan_in, self._membership.settings), self._peers.monitor
         return {
             "retiring drained nodes": partial(self._presence.retire_drained, monitor),
+            "feeding standbys": self._feeder.run,
+            "standing by": self._follower.run,
             "pushing live text": self._live.run,
             "committing stopped sandboxes' saves": self._partings.run,
             "watching the other hosts": self._router.watch_hosts,
@@ -230,7 +241,7 @@ class Host:
     def work(self) -> int:
         """A rough measure of what it holds in memory."""
         resident = sum(len(shard.sessions) for shard in self._rt.shards.values())
-        return resident + len(self._rt.state.steps)
+        return resident + len(self._rt.state.steps) + self._follower.count
 
     def stats(self) -> rq.HostStats:
         committer, reachable = self._owned_shards.committer, self._peers.confirmed
@@ -315,6 +326,10 @@ class Host:
                 self._forwarder.on_chase(address, message)
             case rq.Chased():
                 self._forwarder.on_chased(address, message)
+            case Copying():
+                self._follower.on_copying(address, message)
+            case Copied():
+                self._feeder.on_copied(message)
             case rq.Poke():
                 self._ownership.poke()
 
@@ -416,7 +431,7 @@ class Host:
                 shard.interrupt()
             late_s = now - slept_s - period_s
             self._peers.on_tick(late_s)
-            is_replaying = self._owned_shards.takeovers.busy or self._owned_shards.early.busy
+            is_replaying = self._owned_shards.takeovers.busy or self._follower.busy
             if not is_replaying:  # A replay takes all that is spare.
                 self._admission.concurrency.on_tick(late_s, rt.executor.is_behind(), now)
             self._claim_in_transit()

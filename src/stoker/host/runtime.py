@@ -22,6 +22,7 @@ from stoker.host.execution.interface import (
     AgentRan,
     AgentTask,
     Executor,
+    ExtendAgent,
     FeedAgent,
     StartAgent,
     StopAgent,
@@ -79,12 +80,14 @@ class Runtime:
         self.on_turn_finished: Callable[[SessionState, list[Span], float], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None
         self.borrow: Callable[[effects.Borrow], None] = lambda effect: None
+        self.on_commit: Callable[[list[tuple[ShardState, list[Item], list[int]]]], object] = len
+        """Gets a transaction's records before the core does."""
         self._unjudged_bytes = 0
         self.gateway_requests = 0
         """Those whose connections this host holds. A drain waits for them."""
         self.private_shard = ShardState(private_shard(ctx.incarnation), epoch=0)
         """That of its direct calls. It has no log, and is not in `shards`."""
-        self.private_shard.backlog.fill({})
+        self.private_shard.backlog.clear()
         self.state.shards[self.private_shard.number] = self.private_shard
         self._core = HostCore(self.state)
         self.live = self._core.live
@@ -105,6 +108,7 @@ class Runtime:
             effects.TurnEnded: self._keep_turn,
             StartAgent: self.executor.start,
             FeedAgent: self.executor.feed,
+            ExtendAgent: self.executor.extend,
             StopAgent: self.executor.stop,
         }
 
@@ -145,6 +149,7 @@ class Runtime:
 
     def after_commit(self) -> None:
         batches, self._committed = self._committed, []
+        self.on_commit(batches)
         self.handle(events.RecordsCommitted(batches))
         self._flush_due = True
         self.executor.run_slice()  # at once, to spare a turn of the loop

@@ -209,8 +209,10 @@ class TcpEndpoint:
     def link_closed(self, link: Link) -> None:
         if (peer := self._peers.get(link.peer)) and link in peer.links:
             peer.links.remove(link)
-            peer.choose_link(asyncio.get_running_loop().time())
+            peer.choose_link(now := asyncio.get_running_loop().time())
             self.link_writable(link)
+            if link.same_cell and peer.needs_link(now):  # A refusal will show that it has ended.
+                self._dial_soon(peer)
 
     def link_refused(self, link: Link, reason: str) -> None:
         source = link.transport.get_extra_info("peername")

@@ -21,6 +21,11 @@ SUSPECT_S = 1.0
 REFUSED_BEATS_MAX = 2
 """A host whose port refuses connections has ended, unless this many heartbeats have come since.
 One may have been written just before its end."""
+QUIET_S, QUIET_BEATS_S = 0.75, 0.35
+"""A standby hears from an owner ten times a second, so it knows better when a silence began. It
+gives that host up after the first of these, if the ledger shows no heartbeat for the second."""
+LOOK_S = 0.05
+"""How often a standby looks whether an owner's port has closed."""
 CONFIRMED_S = 2.0
 """A host that has not heard from the ledger for this long refuses the requests that need it."""
 FULL = (
@@ -64,10 +69,10 @@ class Heartbeat(Struct, array_like=True):
     weight: int = 0
     """Its share of the shards is in proportion to this. A host of those releases has none."""
     lag_s: float = 0.0
-    offers: dict[int, str] = {}
-    """The shards that it will give up once these hosts have replayed their sessions."""
-    prepared: tuple[int, ...] = ()
-    """The shards of others that it has replayed. No other host takes one when it is given up."""
+    standby: tuple[int, ...] = ()
+    """The shards of others that it stands by for. If their owner is lost, they go to it."""
+    offered: tuple[int, ...] = ()
+    """Those of them that their owners are about to let go of, for it."""
 
 
 @dataclass(slots=True)
@@ -100,6 +105,9 @@ class HeartbeatMonitor:
         self._ledger = ledger
         self._key = HEARTBEATS + ctx.node.name.encode()
         self._overload = OverloadDetector()
+        self._words_s: dict[str, float] = {}
+        """When each owner that this host stands by for was last heard directly, by incarnation."""
+        self._looked_s = -inf
         self._confirmed_s = -1e9
         self._gaps_s = deque([0.0], maxlen=3)
         """Between the ledger's latest answers."""
@@ -125,6 +133,24 @@ class HeartbeatMonitor:
     @property
     def confirmed(self) -> bool:
         return self.silent_s < CONFIRMED_S
+
+    def on_word(self, incarnation: str, is_more_due: bool) -> None:
+        if is_more_due:
+            self._words_s[incarnation] = self._now()
+        else:
+            self._words_s.pop(incarnation, None)
+
+    def next_look_s(self) -> float:
+        """When to ask again whether a heartbeat is due. If that is now or earlier, one is."""
+        now, look_s = self._now(), inf
+        for incarnation, word_s in self._words_s.items():
+            if (heartbeat := self.hosts.get(incarnation)) is None:
+                continue
+            if self._has_ended(heartbeat):
+                return now
+            if (quiet_s := word_s + QUIET_S) > self._looked_s:
+                look_s = min(look_s, now + LOOK_S, quiet_s)
+        return look_s
 
     async def last_adoption(self) -> Adoption:
         """Read the adoption in the last heartbeat of this node's earlier process."""
@@ -159,7 +185,7 @@ class HeartbeatMonitor:
         return reply.reads[1:]
 
     def _observe(self, heartbeats: Items) -> None:
-        now = self._now()
+        now = self._looked_s = self._now()
         gap_s = self.silent_s
         if self.hosts and self._overload.overloaded:
             self.detector.heard_after(gap_s, now)  # what slowed our heartbeat may slow theirs
@@ -178,13 +204,22 @@ class HeartbeatMonitor:
                 watch.silent_s, watch.dead, watch.proven = 0.0, False, True
                 is_refused = self._ctx.endpoint.refused(heartbeat.address)
                 watch.beats_while_refused = (watch.beats_while_refused + 1) * is_refused
+                if now > self._words_s.get(heartbeat.incarnation, inf) + QUIET_S:
+                    del self._words_s[heartbeat.incarnation]  # Only its words have stopped.
             else:
                 watch.silent_s += elapsed_s
                 watch.dead = watch.dead or watch.silent_s > self._limit_s(watch, now)
             watch.heartbeat = heartbeat
+            watch.dead = watch.dead or self._has_ended(heartbeat)
             if not watch.dead:
                 self.hosts[heartbeat.incarnation] = heartbeat
                 watch.fit_s = now if heartbeat.fit else watch.fit_s
+        self._words_s = {name: s for name, s in self._words_s.items() if name in self.hosts}
+
+    def _has_ended(self, heartbeat: Heartbeat) -> bool:
+        """It was writing to this host a moment ago, and now its port is closed."""
+        word_s = self._words_s.get(heartbeat.incarnation)
+        return word_s is not None and self._ctx.endpoint.refused(heartbeat.address)
 
     def _may_be_starved(self, heartbeat: Heartbeat) -> bool:
         """A replay can starve a host with no warning, and so can what slows two others."""
@@ -195,4 +230,7 @@ class HeartbeatMonitor:
         """How long a host may be silent. One that was prompt until then is absent, not slow."""
         if self._ctx.endpoint.refused(watch.heartbeat.address):
             return HEARTBEAT_S / 2 if watch.beats_while_refused < REFUSED_BEATS_MAX else SUSPECT_S
-        return self.detector.limit_s(now) if self._may_be_starved(watch.heartbeat) else SUSPECT_S
+        if self._may_be_starved(watch.heartbeat):
+            return self.detector.limit_s(now)
+        is_quiet = now >= self._words_s.get(watch.heartbeat.incarnation, inf) + QUIET_S
+        return QUIET_BEATS_S if is_quiet else SUSPECT_S

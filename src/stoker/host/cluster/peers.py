@@ -43,8 +43,8 @@ class Peers:
         """Most of them are out of this one's reach, so their clients cannot get at its shards."""
         self.has_surplus = False
         """It owns more than its share of the shards."""
-        self.handovers: Callable[[], tuple[dict[int, str], tuple[int, ...]]] = lambda: ({}, ())
-        """Gives its heartbeat's `offers` and `prepared`."""
+        self.standby: Callable[[], tuple[tuple[int, ...], tuple[int, ...]]] = lambda: ((), ())
+        """Gives its heartbeat's `standby` and `offered`."""
         self.prepared: Callable[[], bool] = lambda: True
         """Whether the host has loaded the app, and heard enough of the others, to take sessions."""
         self._ctx = ctx
@@ -101,6 +101,11 @@ class Peers:
             if name not in outdated
         }
 
+    def heirs(self) -> dict[str, tuple[str, int]]:
+        """The address and the weight of each other host that could take this one's shards."""
+        others = (it for it in self.candidates().items() if it[0] != self._ctx.incarnation)
+        return {name: (self.hosts[name].address, weight) for name, weight in others if weight}
+
     def on_tick(self, late_s: float) -> None:
         weight, before_s, self._cpu_s = self._weight, self._cpu_s, self._ctx.cpu_s()
         replay_s = (self._cpu_s - before_s) * self._own.recovering()
@@ -150,7 +155,7 @@ class Peers:
         heartbeat.versions, heartbeat.adopted = self._versions, self._adopted
         heartbeat.draining, heartbeat.writes_versions = not able, True
         heartbeat.weight, heartbeat.lag_s = self._weight.value, self._weight.lag_s
-        heartbeat.offers, heartbeat.prepared = self.handovers()
+        heartbeat.standby, heartbeat.offered = self.standby()
         return heartbeat
 
     def _warn(self, topic: str, text: str) -> None:

@@ -5,7 +5,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from stoker.host.core import checkpoints, excerpts, homes, upgrades
+from stoker.host.core import checkpoints, copies, excerpts, homes, upgrades
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import CallHandler
 from stoker.host.core.effects import Outbox, notify
@@ -126,7 +126,10 @@ class Agents:
         agent.states = dict.fromkeys(history.loans.get(start.agent, ()))
         tree.live[start.agent] = agent
         agent.cause, agent.cause_at = _end_index(start.first_index), start.at
-        if _can_wait(tree, agent):
+        if tree.heard and (copied := copies.take_over(tree, agent, self._outbox)):
+            self._state.counters["agents_from_copies"] += 1
+            agent = copied
+        elif _can_wait(tree, agent):
             self._state.counters["replays_put_off"] += 1
             tree.dormant[agent] = None
         else:

@@ -1,15 +1,21 @@
 """The sessions that a host has taken over and has yet to replay, and which of them comes next."""
 
-from collections.abc import Callable, Hashable, Iterator
+from __future__ import annotations
+
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
-from typing import Generic, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Generic, NamedTuple, TypeVar
 
 from sortedcontainers import SortedDict
 
 from stoker.host.storage.stored import Stored
+from stoker.protocol.sharding import id_in
 from stoker.protocol.steps import Done
+
+if TYPE_CHECKING:
+    from stoker.host.core.state import SessionState
 
 S = TypeVar("S", bound=Hashable)
 
@@ -23,7 +29,7 @@ See journal/polls-in-a-takeover.md."""
 
 @dataclass(slots=True)
 class Heard:
-    """What controllers have said of one session's steps."""
+    """What a new owner knows of one session besides its history: mostly, where its steps are."""
 
     holders: dict[str, dict[str, None]] = field(default_factory=dict)
     """The instances, by the step's key."""
@@ -35,6 +41,8 @@ class Heard:
     """Of those that have a result, and of their callers."""
     on_result: Callable[[float], None] | None = None
     """Set while only the agents that are awaited are replayed. It gets each result's age."""
+    copy: SessionState | None = None
+    """This host's copy of it, from when it was the standby."""
 
     def __contains__(self, key: str) -> bool:
         return key in self.holders or key in self.results
@@ -60,7 +68,12 @@ class Backlog:
 
     def __init__(self) -> None:
         self.known = False
-        """Until the log has been read, any session may be among them."""
+        """Until the log and every row have been read, any session may be among them."""
+        self.looked_up: set[str] = set()
+        """Until then: the ids whose rows have been read, for all tenants."""
+        self._wanted: dict[str, None] = {}
+        """The ids whose rows are to be read next."""
+        self.on_wanted: Callable[[], None] | None = None
         self.sessions: dict[str, Stored] = {}
         self.unfetched: dict[str, str] = {}
         """Why each of those that cannot be fetched for now cannot."""
@@ -71,14 +84,38 @@ class Backlog:
         """Gets a session that a result or a request waits for, and how long that has waited."""
 
     def __contains__(self, id: str) -> bool:
-        return not self.known or id in self.sessions
+        return id in self.sessions or not (self.known or id_in(id) in self.looked_up)
 
-    def fill(self, sessions: dict[str, Stored]) -> None:
-        self.known, self.sessions, self.begun = True, sessions, set()
-        self._heard = {id: heard for id, heard in self._heard.items() if id in sessions}
+    def add(self, sessions: dict[str, Stored], ids: Collection[str] | None) -> None:
+        """All the sessions of these `ids` are now known. With None, all the shard's are."""
+        self.sessions |= sessions
+        if ids is None:
+            self.known, self.looked_up, self._wanted = True, set(), {}
+        else:
+            self.looked_up.update(ids)
+        if ids or ids is None:
+            self._heard = {id: heard for id, heard in self._heard.items() if id in self}
+
+    def clear(self) -> None:
+        self.sessions, self.begun = {}, set()
+        self.add({}, None)
+
+    def want(self, id: str) -> None:
+        """Have its row read soon, if that has yet to be."""
+        if not (self.known or id_in(id) in self.looked_up):
+            self._wanted[id_in(id)] = None
+            if self.on_wanted is not None:
+                self.on_wanted()
+
+    def take_wanted(self) -> list[str]:
+        wanted, self._wanted = self._wanted, {}
+        return [id for id in wanted if id not in self.looked_up]
 
     def is_running(self, id: str) -> bool:
         return id in self._heard
+
+    def add_copy(self, id: str, copy: SessionState) -> None:
+        self._heard.setdefault(id, Heard()).copy = copy
 
     def take(self, id: str) -> Heard:
         del self.sessions[id]
@@ -94,12 +131,14 @@ class Backlog:
         if (id := session_of(key)) not in self:
             return False
         self._heard.setdefault(id, Heard()).add_holder(key, instance)
+        self.want(id)
         return True
 
     def keeps_result(self, done: Done) -> bool:
         if (id := session_of(done.key)) not in self:
             return False
         self._heard.setdefault(id, Heard()).add_result(done)
+        self.want(id)
         self.ask_for(id, done.age_ms / 1000)
         return True
 
@@ -139,10 +178,10 @@ class ReplayQueue(Generic[S]):
             if self._order.pop(place, None):
                 self.put(shard, id)
 
-    def add(self, shard: S, backlog: Backlog) -> None:
-        for id, found in backlog.sessions.items():
+    def add(self, shard: S, backlog: Backlog, ids: Iterable[str]) -> None:
+        for id in ids:
             place = self._place(shard, id)._replace(running=backlog.is_running(id))
-            self._places[shard][id] = place._replace(size=found.size())
+            self._places[shard][id] = place._replace(size=backlog.sessions[id].size())
             self.put(shard, id)
 
     def put(self, shard: S, id: str) -> None:
@@ -157,6 +196,9 @@ class ReplayQueue(Generic[S]):
     def has_only_results(self, shard: S, id: str) -> bool:
         """Whether results wait for it, and no request but a poll does."""
         return -inf < self._places[shard][id].awaited_s < inf
+
+    def is_awaited(self, shard: S, id: str) -> bool:
+        return self._places[shard][id].awaited_s < inf
 
     def can_wait(self, shard: S, id: str) -> bool:
         place = self._places[shard][id]

@@ -5,7 +5,7 @@ from collections import deque
 from msgspec import Struct
 
 from stoker.host.core.state import DirectCaller, FutureState, SessionState
-from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
+from stoker.host.execution.interface import ExtendAgent, FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.records import Item
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
@@ -91,6 +91,7 @@ Effect = (
     | TurnEnded
     | StartAgent
     | FeedAgent
+    | ExtendAgent
     | StopAgent
 )
 Outbox = deque[Effect]

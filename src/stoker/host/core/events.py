@@ -1,6 +1,6 @@
 """What the shell tells the core. Controllers' messages and the executor's events join these."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec import Struct
 
@@ -24,12 +24,14 @@ class ShardTaken(Struct):
 
 
 class ShardRead(Struct):
-    """What its earlier owners left: the rows of idle sessions, and the sessions to replay."""
+    """More of what its earlier owners left: rows of idle sessions, and sessions to replay."""
 
     shard: ShardState
     rows: dict[str, Row]
     backlog: dict[str, Stored]
     live: int
+    ids: Collection[str] | None = None
+    """With these, it has had every session of these ids. None: it has had all."""
 
 
 class ShardLeaving(Struct):
@@ -82,6 +84,20 @@ class Recovered(Struct):
     history: History
     row: Row | None
     tail: list[Record]
+
+
+class CopyGrew(Struct):
+    """Records have committed to another host's session. `unrun` is as in `Copies.grow`."""
+
+    copy: SessionState
+    records: list[Record]
+    unrun: dict[str, int] | None
+
+
+class CopyEnded(Struct):
+    """Stop those of its agents that no takeover has gone on from."""
+
+    copy: SessionState
 
 
 class Replay(Struct):
@@ -279,6 +295,7 @@ class Flush(Struct):
 Event = (
     ShardTaken | ShardRead | ShardLeaving | ShardLost | Unload | RecordsCommitted
     | OpenRequested | Loaded | Recovered | Replay | ReadFailed | EvictRequested | Deleted
+    | CopyGrew | CopyEnded
     | Wake | Post | CancelRequested | CloseRequested | Unpark | DropEventsRequested | Listen | Watch
     | ReleaseSandbox | ResumeDeferred | AnswerRequested | KeepRequested | Borrowed
     | AgentRan | AgentParked

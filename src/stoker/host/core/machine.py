@@ -10,6 +10,7 @@ from stoker.host.core import invariants
 from stoker.host.core.agents import Agents
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import CallHandler
+from stoker.host.core.copies import Copies, CopyTree
 from stoker.host.core.direct import DirectSteps
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import Outbox, Show, WakeAt
@@ -63,6 +64,7 @@ class HostCore:
         self._sessions = sessions = SessionHandler(
             state, outbox, proposals, bindings, turns, calls, agents, salts
         )
+        self._copies = copies = Copies(state, outbox, agents)
         self._direct = direct = DirectSteps(state, outbox, dispatch, salts, proposals)
         self._handlers: dict[type, Callable[[Any], None]] = {
             ev.ShardTaken: self._on_shard_taken,
@@ -74,6 +76,8 @@ class HostCore:
             ev.OpenRequested: lambda e: sessions.open(e.shard, e.id, e.opened),
             ev.Loaded: lambda e: sessions.load(e.shard, e.id, e.history),
             ev.Recovered: self._on_recovered,
+            ev.CopyGrew: lambda e: copies.grow(e.copy, e.records, e.unrun),
+            ev.CopyEnded: lambda e: copies.end(e.copy),
             ev.Replay: lambda e: sessions.replay(e.session, e.whole),
             ev.ReadFailed: lambda e: sessions.park_unreadable(e.shard, e.id, e.error),
             ev.EvictRequested: lambda e: sessions.evict(e.session),
@@ -201,15 +205,15 @@ class HostCore:
 
     def _on_shard_read(self, event: ev.ShardRead) -> None:
         event.shard.rows.update(event.rows)
-        event.shard.backlog.fill(event.backlog)
-        event.shard.live = event.live
+        event.shard.backlog.add(event.backlog, event.ids)
+        event.shard.live += event.live
 
     def _on_shard_lost(self, event: ev.ShardLost) -> None:
         shard = self.state.shards.pop(event.shard.number)
         shard.owned, shard.abandoned = False, list(shard.sessions.values())
         shard.sessions.clear()
         shard.rows.clear()
-        shard.backlog.fill({})
+        shard.backlog.clear()
 
     def _on_unload(self, event: ev.Unload) -> None:
         abandoned, count = event.shard.abandoned, event.count
@@ -266,10 +270,14 @@ class HostCore:
             self._guard(session, self._agents.on_ran, agent, tree, ran)
             if agent.replayed_spans is None:
                 self._advance(session)
+        elif type(tree) is CopyTree:
+            self._copies.on_ran(agent, ran)
 
     def _on_parked(self, parked: AgentParked) -> None:
         session = cast(AgentState, parked.task).session
-        if not session.finishing:
+        if type(session.tree) is CopyTree:
+            self._copies.fail(session)
+        elif not session.finishing:
             self._sessions.park(session, parked.reason)
 
     def _on_deleted(self, event: ev.Deleted) -> None:

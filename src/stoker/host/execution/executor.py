@@ -14,6 +14,7 @@ from stoker.host.execution.incidents import Incidents
 from stoker.host.execution.interface import (
     AgentTask,
     Executor,
+    ExtendAgent,
     FeedAgent,
     OnEvent,
     StartAgent,
@@ -58,8 +59,6 @@ class AgentExecutor(Slices):
         self.incidents = Incidents(self._loop.time)
         self.pool = AgentWorkerPool(workers, self.incidents, counters, self.run_slice)
         self._runs: dict[AgentTask, RemoteRun] = {}
-        self._early: dict[tuple[str, str], AgentTask] = {}
-        """By the session's uid and the agent's path."""
 
     @property
     def ready(self) -> bool:
@@ -67,40 +66,21 @@ class AgentExecutor(Slices):
 
     def start(self, order: StartAgent) -> None:
         start = order.task.start
-        if self._early and (task := self._early.pop((start.uid, start.agent), None)):
-            if self._runs[task].become(order):
-                self._counters["early_replays_used"] += 1
-                self._runs[order.task] = self._runs.pop(task)
-                return
-            self._counters["early_replays_wasted"] += 1
-        self._start(order, is_early=False)
-
-    def start_early(self, order: StartAgent) -> None:
-        self._early[order.task.start.uid, order.task.start.agent] = order.task
-        self._start(order, is_early=True)
-
-    def _start(self, order: StartAgent, is_early: bool) -> None:
-        start = order.task.start
-        if order.journal:
+        if order.journal and not order.is_open:
             self._counters["entries_replayed"] += len(order.journal)
         program = self._programs[order.task.version]
         heavy = program.is_heavy(start.name) or self.incidents.is_heavy(start)
         place = WorkerKind.HEAVY if heavy else place_for(start.args)
-        self._runs[order.task] = RemoteRun(
-            order, place, self.pool, self._queue, self._on_event, is_early
-        )
+        self._runs[order.task] = RemoteRun(order, place, self.pool, self._queue, self._on_event)
 
     def feed(self, order: FeedAgent) -> None:
         self._runs[order.task].feed(order.entry)
 
+    def extend(self, order: ExtendAgent) -> None:
+        self._runs[order.task].extend(order.replay_count)
+
     def stop(self, order: StopAgent) -> None:
-        if (run := self._runs.pop(order.task, None)) is None:
-            return  # It was an early one, and has become another.
-        if (
-            self._early
-            and self._early.get(key := (run.task.start.uid, run.task.start.agent)) is run.task
-        ):
-            del self._early[key]
+        run = self._runs.pop(order.task)
         run.halt()
         self._queue.release(run.queue)
 

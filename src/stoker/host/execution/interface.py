@@ -1,8 +1,8 @@
 """The boundary between the host's core, which runs no agent's code, and what does run it.
 
-The core's effects are `StartAgent`, `FeedAgent` and `StopAgent`. Its events are `AgentRan` and
-`AgentParked`. Where and when the code runs is hidden from it: it sees each run as one unbroken
-sequence of events, even if the run was moved to another process and replayed there.
+The core's effects are `StartAgent`, `FeedAgent`, `ExtendAgent` and `StopAgent`. Its events are
+`AgentRan` and `AgentParked`. Where and when the code runs is hidden from it: it sees each run as
+one unbroken sequence of events, even if the run was moved to another process and replayed there.
 """
 
 from collections.abc import Callable, Sequence
@@ -13,6 +13,9 @@ from msgspec import Struct
 
 from stoker.protocol.outcomes import Entry, Failure
 from stoker.workflow.calls import Call, Parked, RunEnded, RunStart
+
+NO_END = 1 << 62
+"""The length of a journal that another host is still adding to."""
 
 
 @dataclass(slots=True, eq=False)
@@ -30,6 +33,8 @@ class StartAgent(Struct, gc=False):
     """The entries to replay first. The list is the executor's to keep."""
     replaying: bool
     """Whether the code before the first entry may have run before."""
+    is_open: bool = False
+    """For a standby's copy: every entry is replayed, until an `ExtendAgent` says how many are."""
 
 
 class FeedAgent(Struct, gc=False):
@@ -37,6 +42,15 @@ class FeedAgent(Struct, gc=False):
 
     task: AgentTask
     entry: Entry
+
+
+class ExtendAgent(Struct, gc=False):
+    """An open run's start now has another trial, or decisions for steps that it has yet to get."""
+
+    task: AgentTask
+    replay_count: int
+    """Unless `NO_END`, the run is no longer open. One more `AgentRan` then comes, with no entry.
+    The run has passed its trial once it has reported that and all these entries."""
 
 
 class StopAgent(Struct, gc=False):
@@ -97,11 +111,9 @@ class Executor(Protocol):
 
     def start(self, order: StartAgent) -> None: ...
 
-    def start_early(self, order: StartAgent) -> None:
-        """As `start`, for a session that this host is about to take over. A later `start` of the
-        same agent may go on from this run. It still gets its own `stop`."""
-
     def feed(self, order: FeedAgent) -> None: ...
+
+    def extend(self, order: ExtendAgent) -> None: ...
 
     def stop(self, order: StopAgent) -> None: ...
 

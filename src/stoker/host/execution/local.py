@@ -5,7 +5,15 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 
 from stoker.host.execution.fairness import SessionQueue
-from stoker.host.execution.interface import AgentTask, FeedAgent, OnEvent, StartAgent, StopAgent
+from stoker.host.execution.interface import (
+    NO_END,
+    AgentTask,
+    ExtendAgent,
+    FeedAgent,
+    OnEvent,
+    StartAgent,
+    StopAgent,
+)
 from stoker.host.execution.playback import Playback
 from stoker.host.execution.slices import Slices
 from stoker.workflow.calls import Program
@@ -28,16 +36,20 @@ class LocalExecutor(Slices):
         task, emit = order.task, self._on_event
         queue = self._queue.hold(task.start.tenant, task.start.uid)
         run = self._runs[task] = Playback(order, self._programs[task.version], queue, emit, emit)
-        if order.journal:
+        if order.journal and not order.is_open:
             self._counters["entries_replayed"] += len(order.journal)
         self._queue.add(queue, run.advance)
-
-    start_early = start
 
     def feed(self, order: FeedAgent) -> None:
         run = self._runs[order.task]
         run.journal.append(order.entry)
         self._queue.add(run.queue, run.advance)
+
+    def extend(self, order: ExtendAgent) -> None:
+        run = self._runs[order.task]
+        run.extend(order.task.start, order.replay_count)
+        if order.replay_count != NO_END:
+            self._queue.add(run.queue, lambda: (ran := run.restate()) and self._on_event(ran))
 
     def stop(self, order: StopAgent) -> None:
         self._drop(self._runs.pop(order.task))

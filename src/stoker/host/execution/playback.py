@@ -5,13 +5,17 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from stoker.host.execution.fairness import SessionQueue
-from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent
+from stoker.host.execution.interface import NO_END, AgentParked, AgentRan, AgentTask, StartAgent
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import AgentRun, Call, Fork, Parked, Program, RunStart
 from stoker.workflow.rules import CONTRACT_RULES
 
 CALLS_A_PIECE = 32
 """A larger fan-out reaches the core in several events, with other tenants' work between them."""
+
+
+def restated(task: AgentTask, unread: int, returned: bool, restarting: bool) -> AgentRan:
+    return AgentRan(task, None, (), (), None, False, None, True, unread, None, returned, restarting)
 
 
 class Playback:
@@ -37,7 +41,8 @@ class Playback:
         """As in `AgentRun`."""
         self.halted = False
         self.fed = self.events = self.calls_made = 0
-        self.replay_count = self._stretch = len(order.journal)
+        self._stretch = len(order.journal)
+        self.replay_count = NO_END if order.is_open else self._stretch
         self._handed = 0
         """How many calls of a large fan-out have gone out in earlier pieces."""
 
@@ -82,18 +87,23 @@ class Playback:
         self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news, ending.bug))
         return self.fed < self._stretch
 
-    def extend(self, start: RunStart, replay_count: int) -> bool:
-        """It has had all its entries so far. False if those are all, and it fails its trial."""
-        if self.halted or self.run is None:
-            return False
+    def extend(self, start: RunStart, replay_count: int) -> None:
         self.task.start, self.replay_count = start, replay_count
-        self.run.extend(start)
+        if self.run is not None and not self.halted:
+            self.run.extend(start)
+
+    def restate(self) -> AgentRan | None:
+        """The event that answers an `ExtendAgent`. None if the run has halted, or now does."""
+        if self.halted or (run := self.run) is None:
+            return None
         try:
-            if start.trial and start.trial.entries == self.fed:
-                self.program.judge(self.run, start.trial)
-        except Parked:
+            if (trial := self.task.start.trial) and trial.entries == self.fed:
+                self.program.judge(run, trial)
+        except Parked as reason:
             self.halted = True
-        return not self.halted
+            self.on_parked(AgentParked(self.task, reason.with_traceback(None)))
+            return None
+        return restated(self.task, run.unread, run.has_returned(), run.ending.restarting)
 
     def awaited_calls(self) -> list[int]:
         return [] if self.run is None or self.halted else self.run.awaited_calls()

@@ -1,16 +1,17 @@
 """The host's side of a run or a check, which is in a worker process."""
 
 import asyncio
-from collections import deque
 from collections.abc import Callable, Iterator
+from enum import Enum, auto
 from functools import partial
 
 from msgspec.structs import replace
 
-from stoker.host.execution import early, wire
+from stoker.host.execution import wire
 from stoker.host.execution.changes import StateReplica
 from stoker.host.execution.fairness import FairQueue
-from stoker.host.execution.interface import AgentParked, AgentRan, OnEvent, StartAgent
+from stoker.host.execution.interface import NO_END, AgentParked, AgentRan, OnEvent, StartAgent
+from stoker.host.execution.playback import restated
 from stoker.host.execution.pool import AgentWorkerPool
 from stoker.host.execution.process import Loss, WorkerProcess
 from stoker.host.execution.wire import WorkerKind
@@ -49,17 +50,27 @@ def _batches(messages: list[bytes]) -> Iterator[list[bytes]]:
             start, size = end, 0
 
 
+class _Extension(Enum):
+    """How far the answer to an `ExtendAgent` has got."""
+
+    UNSENT = auto()
+    """A new worker is asked once it has been sent the journal."""
+    SENT = auto()
+    OVERTAKING = auto()
+    """It was sent to the worker of the open run, whose reports until then lack what it says."""
+
+
 class RemoteRun:
     """Each worker that it is given replays it from the start, and reports only the events that
     the core has not had. Once it has lost a worker, it takes another only when it has work."""
 
     __slots__ = (
-        "_again",
         "_calls",
         "_calls_made",
         "_decided",
         "_emit",
         "_events",
+        "_extension",
         "_fed",
         "_is_torn",
         "_losses",
@@ -69,7 +80,6 @@ class RemoteRun:
         "_replay_count",
         "_replaying",
         "_replica",
-        "_reports",
         "_sent",
         "_waiters",
         "_weight",
@@ -91,7 +101,6 @@ class RemoteRun:
         pool: AgentWorkerPool,
         work: FairQueue,
         emit: OnEvent,
-        is_early: bool = False,
     ) -> None:
         self.task, self.journal, start = order.task, order.journal, order.task.start
         self.tenant, self.agent = start.tenant, start.name
@@ -104,7 +113,8 @@ class RemoteRun:
         self._replica = StateReplica(start.chats)
         self._decided = dict(start.decided)
         """Its next worker needs those that have yet to commit too."""
-        self._replaying, self._replay_count = order.replaying, len(order.journal)
+        self._replaying = order.replaying
+        self._replay_count = NO_END if order.is_open else len(order.journal)
         self._fed = self._events = self._calls_made = self._sent = 0
         self._owed = 1 + len(order.journal)
         """How many of its start and its entries have yet to have their last event."""
@@ -116,29 +126,17 @@ class RemoteRun:
         self._waiters: list[asyncio.Event] = []
         self._losses: tuple[tuple[Loss, int], ...] = ()
         """How and where it has lost a worker, since it last had no work."""
-        self._reports: deque[wire.RanPart] | None = deque() if is_early else None
-        """Of an early run: all that it has reported, for as long as it could become a real one."""
-        self._again: deque[wire.RanPart] | None = None
-        """Once it has become one: those that the core has yet to have."""
+        self._extension: _Extension | None = None
         self._begin()
 
-    def become(self, order: StartAgent) -> bool:
-        """Make an early run the real one, if it has done just what that would have. The core then
-        gets its reports again, with no code run a second time."""
-        reports, worker = self._reports, self.worker
-        if reports is None or worker is None or self._owed or self.halted:
-            return False
-        if not early.is_a_beginning_of(order, self.task, self.journal):
-            return False
-        start = order.task.start
-        self.task, self.journal, self._decided = order.task, order.journal, dict(start.decided)
-        self._replica, self._replay_count = StateReplica(start.chats), len(order.journal)
-        self._fed = self._events = self._calls_made = 0
-        self._owed, self._reports, self._again = 1 + len(order.journal), None, reports
-        worker.send(wire.Extend(self.number, start.trial, start.decided, self._replay_count))
-        if self._sent < len(self.journal):
-            self._send_entries(worker)
-        return True
+    def extend(self, replay_count: int) -> None:
+        self._decided, self._replay_count = dict(self.task.start.decided), replay_count
+        if replay_count != NO_END:
+            self._extension, self._owed = _Extension.OVERTAKING, self._owed + 1
+        if self.worker is not None:
+            self._send_extension()
+        elif self._extension and not self.halted:
+            self._pool.strand(self)
 
     def feed(self, entry: Entry) -> None:
         self.journal.append(entry)
@@ -178,9 +176,8 @@ class RemoteRun:
         worker = self.worker = pool.choose(self.tenant, self.agent, self._place, rescue, weight > 0)
         self._weigh(max(weight, 0))
         self.number = worker.add(self)
-        self._calls, self._sent, self._again = [], 0, None
-        if self._is_torn:
-            self._reports = None
+        self._calls, self._sent = [], 0
+        self._extension = self._extension and _Extension.UNSENT
         self._replica.passed.clear()
         if start.chats and self.agent in pool.chat_readers:
             for place, chat in enumerate(start.chats):
@@ -196,6 +193,18 @@ class RemoteRun:
         worker.send(begin)
         if self.journal:
             self._send_entries(worker)
+        self._extend_if_due()
+
+    def _extend_if_due(self) -> None:
+        if self._extension is _Extension.UNSENT and self._sent >= self._replay_count:
+            self._extension = _Extension.SENT
+            self._send_extension()
+
+    def _send_extension(self) -> None:
+        assert self.worker is not None
+        decided = tuple(each for each in self._decided.items() if each[0] >= self._fed)
+        trial = self.task.start.trial
+        self.worker.send(wire.Extend(self.number, trial, decided, self._replay_count))
 
     def _send_entries(self, worker: WorkerProcess) -> None:
         entries, size = [], 0
@@ -298,22 +307,33 @@ class RemoteRun:
     def on_report(self, report: wire.Report) -> None:
         self._work.add(self.queue, partial(self._take, report))
 
-    def _take(self, report: wire.Report) -> bool | None:
-        """True if it is to be called again."""
+    def _take(self, report: wire.Report) -> None:
         if report.job != self.number:
-            return None
-        if isinstance(report, wire.RanPart):  # Nearly all are, and `match` is slow.
+            return
+        if self._extension and self._is_outdated(report):
+            self._move(self._place)
+        elif isinstance(report, wire.RanPart):  # Nearly all are, and `match` is slow.
             self._take_part(report)
-            return None
+        else:
+            self._take_other(report)
+
+    def _is_outdated(self, report: wire.Report) -> bool:
+        """Only a replay from the real start may decide anything, or say why the run halts."""
+        has_decided = type(report) is wire.Ran and report.decided is not None
+        is_news = has_decided or type(report) is wire.RunHalted
+        return is_news and self._extension is _Extension.OVERTAKING
+
+    def _take_other(self, report: wire.Report) -> None:
         match report:
-            case wire.Extended() if self._again:
-                self._take_part(self._again.popleft())
-                return True
-            case wire.NotHere():  # A new replay fails its trial too, and says why.
-                self._move(self._place)
+            case wire.Extended(_, unread, returned, restarting):
+                self._extension, self._owed = None, self._owed - 1
+                if not self._owed:
+                    self._weigh(0)
+                self._emit(restated(self.task, unread, returned, restarting))
             case wire.FetchJournal():
                 assert self.worker is not None
                 self._send_entries(self.worker)
+                self._extend_if_due()
             case wire.RunTooHeavy():
                 self._pool.incidents.add(self.tenant, self.agent)
                 self._move(WorkerKind.HEAVY)
@@ -323,7 +343,6 @@ class RemoteRun:
                 self._pool.incidents.note_slow_replay(self.task.start, seconds)
             case wire.RunHalted():
                 self._park(report.parked())
-        return None
 
     def _begin_with_messages(self) -> None:
         self._pool.chat_readers.add(self.agent)
@@ -334,13 +353,10 @@ class RemoteRun:
         entry = journal[self._fed] if self._fed < len(journal) else None
         for change in part.changes:
             if not replica.change_chat(change, entry):
-                self._reports = None
                 if change.source is not None and self._is_torn:  # Its source has moved on.
                     self._is_torn = False
                     return self._begin_with_messages()
                 return self._park(strayed(self.agent, "a chat has other messages when replayed"))
-        if self._reports is not None:
-            self._reports.append(part)
         calls = self._calls
         calls += map(replica.complete, part.calls)
         self._is_torn = type(part) is not wire.Ran
@@ -366,7 +382,6 @@ class RemoteRun:
             replica.forget_passed()
         if part.decided is not None:
             add_decision(self._decided, *part.decided)
-            self._reports = None  # Its owner may have decided otherwise.
         news = part.more, part.unhandled, part.plain, part.unread, part.decided, part.returned
         self._emit(
             AgentRan(self.task, entry, calls, part.cancels, ended, *news, part.restarting, part.bug)

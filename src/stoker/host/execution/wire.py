@@ -98,7 +98,7 @@ class ChatText(_Wire, tag=7):
 
 
 class Extend(_Wire, tag=8):
-    """An early run is now the real one. Answered by `Extended`, or if its trial fails `NotHere`."""
+    """An `ExtendAgent`. If that has an answer, it is `Extended`."""
 
     trial: Trial | None
     decided: tuple[tuple[int, bytes], ...]
@@ -200,7 +200,9 @@ class ReplaySlow(_Wire, tag=8):
 
 
 class Extended(_Wire, tag=9):
-    pass
+    unread: int
+    returned: bool
+    restarting: bool
 
 
 Report = (

@@ -19,7 +19,7 @@ from stoker.host.execution import wire
 from stoker.host.execution.budget import MeteredPlayback, TooHeavy
 from stoker.host.execution.changes import Reporter
 from stoker.host.execution.fairness import SHARED_SLICE_S, FairQueue, SessionQueue
-from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask, StartAgent
+from stoker.host.execution.interface import NO_END, AgentParked, AgentRan, AgentTask, StartAgent
 from stoker.host.execution.pipe import PipeToHost
 from stoker.host.execution.playback import Playback
 from stoker.observe.garbage import collections
@@ -80,8 +80,9 @@ class _HostedRun:
     def extend(self, order: wire.Extend) -> None:
         self._worker.pulse(order.job, self.playback.fed)
         start = self.playback.task.start._replace(trial=order.trial, decided=order.decided)
-        goes_on = self.playback.extend(start, order.replay_count)
-        self._worker.send(wire.Extended(order.job) if goes_on else wire.NotHere(order.job))
+        self.playback.extend(start, order.replay_count)
+        if order.replay_count != NO_END and (ran := self.playback.restate()):
+            self._worker.send(wire.Extended(order.job, ran.unread, ran.returned, ran.restarting))
 
     def close(self) -> None:
         self._worker.pulse(self._begin.job)
@@ -168,8 +169,8 @@ class AgentWorker:
             case wire.ChatText():
                 self._texts[order.place] += order.messages
             case wire.Extend():
-                job = self._jobs[order.job]
-                self.queue.add(job.playback.queue, partial(job.extend, order))
+                if (job := self._jobs.get(order.job)) is not None:
+                    self.queue.add(job.playback.queue, partial(job.extend, order))
             case wire.StopJob():
                 if (job := self._jobs.pop(order.job, None)) is not None:
                     job.playback.halted = True

@@ -1,7 +1,7 @@
 """Sorting what the ledger holds of a shard into sessions."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import Raw
 
@@ -33,6 +33,9 @@ RECORD_BYTES = 200
 """What decoding a row or a record of the log counts for, of a slice."""
 LOG_BYTES_A_BYTE = 8
 """Unpacking this many bytes of the log counts for one more."""
+
+Batch = tuple[int, Sequence[tuple[str, Record | Raw]]]
+"""As `chunks.read_log` gives it."""
 
 
 def ranges_of(shard: int) -> list[Range]:
@@ -76,6 +79,12 @@ class Contents:
     ) -> Sliced[None]:
         """Yields the size of each piece of work. It raises only for a batch of the log that is so
         damaged that it could hold records of any session."""
+        return self.sort_batches(rows, copies, chunks.read_log(log), on_row)
+
+    def sort_batches(
+        self, rows: Items, copies: Items, log: Iterable[Batch], on_row: Callable[[Row], None]
+    ) -> Sliced[None]:
+        """`rows` must have those of all the sessions that the other two name."""
         prefix_bytes = len(row_prefix(0))
         for key, value in rows:
             self._add_row(key[prefix_bytes:].decode(), value, on_row)
@@ -83,7 +92,7 @@ class Contents:
         for id, through, parts in aside.copies_in(copies):
             self._add_copy(id, through, parts)
             yield sum(map(len, parts))
-        for seq, items in chunks.read_log(log):
+        for seq, items in log:
             self._count(seq, items)
             if self.copied:
                 items = [item for item in items if seq > self.copied.get(item[0], 0)]

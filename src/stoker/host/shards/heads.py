@@ -72,6 +72,9 @@ class Heads:
     def owner(self, shard: int) -> str:
         return self._heads[shard].owner
 
+    def last_seen(self, shard: int) -> Head:
+        return self._heads[shard]
+
     def other_cell(self, shard: int) -> int | None:
         """The one that the shard has left for, or is coming from."""
         return self._heads[shard].cell

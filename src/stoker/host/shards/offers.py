@@ -1,50 +1,32 @@
-"""Which host is to replay a working shard before its owner lets go. No I/O, no clock."""
+"""Which host is to get a working shard, once it has copies of its sessions. No I/O, no clock."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping
-
-from stoker.host.cluster.heartbeat import Heartbeat
+from typing import NamedTuple
 
 WAIT_S_MAX = 60.0
 """After this the shard goes whether or not its heir is ready."""
 
 
-class Offers:
-    def __init__(self) -> None:
-        self.heirs: dict[int, str] = {}
-        self._made_s: dict[int, float] = {}
-
-    def make(self, shard: int, lacks: Mapping[str, int], now: float) -> bool:
-        """Offer it to the host that lacks most. False if none lacks any."""
-        taken = [*self.heirs.values()]
-        lack, heir = max(
-            ((n - taken.count(name), name) for name, n in lacks.items()), default=(0, "")
-        )
-        if lack > 0:
-            self.heirs[shard], self._made_s[shard] = heir, now
-        return lack > 0
-
-    def take_due(
-        self,
-        spare: Collection[int],
-        lacks: Mapping[str, int],
-        hosts: Mapping[str, Heartbeat],
-        now: float,
-    ) -> list[int]:
-        """Return the shards to give up now. An offer that no longer fits the plan is withdrawn."""
-        due = []
-        for shard, heir in list(self.heirs.items()):
-            if shard in spare and lacks.get(heir, 0) > 0 and heir in hosts:
-                if shard not in hosts[heir].prepared and now < self._made_s[shard] + WAIT_S_MAX:
-                    continue
-                due.append(shard)
-            del self.heirs[shard], self._made_s[shard]
-        return due
+class Offer(NamedTuple):
+    heir: str
+    made_s: float
 
 
-def offered_to(me: str, hosts: Mapping[str, Heartbeat]) -> list[int]:
-    return [shard for host in hosts.values() for shard, heir in host.offers.items() if heir == me]
+def still_fitting(
+    offers: Mapping[int, Offer], spare: Collection[int], lacks: Mapping[str, int]
+) -> dict[int, Offer]:
+    kept, taken = dict[int, Offer](), Counter[str]()
+    for shard, offer in offers.items():
+        if shard in spare and taken[offer.heir] < lacks.get(offer.heir, 0):
+            kept[shard] = offer
+            taken[offer.heir] += 1
+    return kept
 
 
-def claimants(able: Collection[str], hosts: Mapping[str, Heartbeat]) -> dict[int, str]:
-    """For each shard that one of the `able` hosts has replayed: that host."""
-    return {shard: name for name in sorted(able) for shard in hosts[name].prepared}
+def heir_for(standby: str, offers: Mapping[int, Offer], lacks: Mapping[str, int]) -> str:
+    """The shard's standby if that lacks a shard, or else the host that lacks most, if any does."""
+    left = Counter(lacks)
+    left.subtract(offer.heir for offer in offers.values())
+    lack, neediest = max(((count, name) for name, count in left.items()), default=(0, ""))
+    return standby if left[standby] > 0 else neediest if lack > 0 else ""

@@ -8,7 +8,6 @@ from math import inf
 from stoker.context import NodeContext
 from stoker.host.core.events import ShardLeaving, Unload
 from stoker.host.runtime import Runtime
-from stoker.host.shards.early import EarlyReplays
 from stoker.host.shards.maintenance import ShardMaintenance
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.reconciler import Reconciler
@@ -49,7 +48,6 @@ class OwnedShards:
         self.takeovers = Takeovers(
             runtime, self.reconciler.await_claims, ctx.founders or 1, ctx.cpu_s
         )
-        self.early = EarlyReplays(runtime, ctx.ledger, self.takeovers.replayer, spawn)
         self.draining = draining
         self.reach, self.proven_reach = runtime.fleet.reach, runtime.fleet.proven_reach
         self.starved_pools = runtime.fleet.starved_pools

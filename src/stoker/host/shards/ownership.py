@@ -15,18 +15,18 @@ from typing import NamedTuple, Protocol
 from stoker.context import NodeContext
 from stoker.host.cluster.heartbeat import HEARTBEAT_S, SUSPECT_S
 from stoker.host.cluster.peers import Peers
-from stoker.host.shards import placement
-from stoker.host.shards.early import EarlyReplays
+from stoker.host.shards import offers, placement
 from stoker.host.shards.heads import VERSIONS, Heads, batches
-from stoker.host.shards.offers import Offers, claimants, offered_to
-from stoker.host.storage.records import Head
+from stoker.host.storage.records import Head, first_seq
 from stoker.ledger.interface import Items, LedgerUnavailable
 
 logger = logging.getLogger(__name__)
 
 SESSIONS_AN_HEIR = 16
-"""A working session costs its next owner a replay. So a host that still serves hands its shards
-over in rounds, with about this many for each host that takes some, and at least one shard."""
+"""A working session waits while its next owner reads its log. So a host that still serves hands its
+shards over in rounds, with about this many for each host that takes some, or with one shard."""
+ROUNDS_OFFERED = 3
+"""The heirs make their copies for the next rounds meanwhile."""
 BALANCE_GAP_S = 1.0
 """Balancing begins once no shard has moved or been replayed, and no host has come or gone, for this
 long. Its later rounds wait only for the replays, unless those are slow."""
@@ -41,8 +41,6 @@ TAKES_AT_ONCE = 12
 class ShardHolder(Protocol):
     """The host, as `Ownership` sees it."""
 
-    @property
-    def early(self) -> EarlyReplays: ...
     def draining(self) -> bool: ...
     def held(self) -> Mapping[int, int]:
         """The epoch of each shard that it runs or is still letting go of."""
@@ -54,6 +52,14 @@ class ShardHolder(Protocol):
     def acquire(self, heads: Mapping[int, Head]) -> None: ...
     def give_up(self, shard: int) -> None: ...
     def lose(self, shard: int) -> None: ...
+
+
+class Standbys(Protocol):
+    """As in `standby.feeder.Feeder`."""
+
+    def heir_of(self, shard: int) -> str: ...
+    def offer(self, offers: Mapping[int, offers.Offer]) -> None: ...
+    def is_ready(self, shard: int) -> bool: ...
 
 
 class _HeartbeatReads(NamedTuple):
@@ -69,9 +75,13 @@ class Ownership:
         ctx: NodeContext,
         peers: Peers,
         holder: ShardHolder,
+        standbys: Standbys,
+        must_leave: Callable[[], bool],
         on_moved: Callable[[dict[int, Head]], None],
     ) -> None:
+        """`must_leave`: the process is about to end, so no shard can wait for its heir."""
         self._ctx = ctx
+        self._standbys, self._must_leave = standbys, must_leave
         self._peers = peers
         self._holder = holder
         self._on_moved = on_moved
@@ -84,8 +94,7 @@ class Ownership:
         """When a shard last left the cell."""
         self._in_rounds = False
         """It has kept shards back for a later round."""
-        self._offers = Offers()
-        peers.handovers = lambda: (dict(self._offers.heirs), holder.early.ready)
+        self._offers: dict[int, offers.Offer] = {}
         self._poked = asyncio.Event()
         self._now = asyncio.get_running_loop().time
 
@@ -101,6 +110,12 @@ class Ownership:
     def owner_address(self, shard: int) -> str | None:
         heartbeat = self._peers.hosts.get(self._heads.owner(shard)) if shard in self.here else None
         return heartbeat.address if heartbeat else None
+
+    def has_gone_elsewhere(self, shard: int, seq: int) -> bool:
+        """Whether another host or cell has taken it since the commit with this sequence number."""
+        head = self._heads.last_seen(shard)
+        is_newer = first_seq(head.epoch) > seq and head.owner != self._ctx.incarnation
+        return is_newer or shard not in self.here
 
     async def prove(self, wait_s: float) -> bool:
         """Whether the ledger has shown in time that the shards which this host then still runs
@@ -125,9 +140,9 @@ class Ownership:
                     await self._tend(await latest.get())
 
     async def _send_heartbeats(self, latest: asyncio.Queue[_HeartbeatReads]) -> None:
-        peers, poked = self._peers, self._poked
+        peers = self._peers
         while True:
-            poked.clear()
+            self._poked.clear()
             before, owners = peers.hosts, {"", *self._heads.owned}
             try:
                 found = await peers.send_heartbeat(VERSIONS)
@@ -142,9 +157,17 @@ class Ownership:
             if latest.full():
                 latest.get_nowait()
             latest.put_nowait(_HeartbeatReads(found, owners))
+            await self._await_next_heartbeat()
+
+    async def _await_next_heartbeat(self) -> None:
+        """It comes early if its answer could show that a host is lost."""
+        monitor, due_s = self._peers.monitor, self._now() + HEARTBEAT_S
+        while (look_s := monitor.next_look_s()) > self._now():
             with suppress(TimeoutError):
-                async with asyncio.timeout(HEARTBEAT_S):
-                    await poked.wait()
+                async with asyncio.timeout_at(min(look_s, due_s)):
+                    await self._poked.wait()
+            if self._poked.is_set() or look_s >= due_s:
+                return
 
     def _observe(self, moved: dict[int, Head]) -> None:
         held = self._holder.held()
@@ -162,7 +185,6 @@ class Ownership:
         if not all(heartbeat.writes_versions for heartbeat in monitor.hosts.values()):
             heads.forget_versions()
         await heads.catch_up(reads.versions)
-        self._holder.early.follow(offered_to(me, monitor.hosts))
         if not self._peers.may_own or heads.owned.keys() - reads.owners - monitor.hosts.keys():
             return
         hosts = self._peers.candidates()
@@ -171,16 +193,11 @@ class Ownership:
         orphans = sorted(n for name, its in heads.owned.items() if name not in hosts for n in its)
         surplus = -lacks.get(me, -len(mine))
         self._peers.has_surplus = surplus > 0
-        spare = mine if surplus > 0 else ()
-        for shard in self._offers.take_due(spare, lacks, monitor.hosts, self._now()):
-            self._holder.give_up(shard)
-            self._round_s = self._now()
+        self._offers = offers.still_fitting(self._offers, mine if surplus > 0 else (), lacks)
         if surplus <= 0:
             self._in_rounds = False
-        elif self._offers.heirs:
-            pass  # Its last round is not over.
         elif me not in lacks or not (orphans or self._now() < self._left_s + LEAVING_S):
-            order = sorted(mine)
+            order = self._in_order_of_keeping(mine, lacks)
             if slow := 0 < hosts.get(me, 0) < max(hosts.values()):
                 # One session may be what slows it, and would slow each next owner in turn.
                 order.remove(busiest := max(order, key=self._holder.most_steps))
@@ -188,12 +205,22 @@ class Ownership:
             allowed = self._sessions_allowed(lacks, slow)
             may_wait = self._ctx.cluster.replay_early and allowed < inf and not slow
             self._give(order[-surplus:], allowed, lacks if may_wait else {})
+        self._standbys.offer(self._offers)
         # A head that names us but that we do not hold is a takeover whose answer was lost.
-        claimed = claimants(lacks, monitor.hosts)
-        unclaimed = [shard for shard in orphans if shard not in claimed]
-        wanted = mine.union(placement.inheritance(unclaimed, lacks, me))
-        wanted.update(shard for shard in orphans if claimed.get(shard) == me)
+        wanted = mine.union(placement.share_out(orphans, self._heirs(orphans, lacks), lacks, me))
         await self._take(heads, wanted.difference(self._holder.held()))
+
+    def _heirs(self, orphans: list[int], able: Collection[str]) -> dict[int, str]:
+        """A shard that was let go with no offer has none, or balancing might never end."""
+        hosts = [self._peers.hosts[name] for name in sorted(able) if orphans]
+        lost = {n: it.incarnation for it in hosts for n in it.standby if self._heads.owner(n)}
+        return lost | {shard: host.incarnation for host in hosts for shard in host.offered}
+
+    def _in_order_of_keeping(self, mine: Collection[int], lacks: Mapping[str, int]) -> list[int]:
+        """Last are those on offer, and before them those whose standbys lack shards."""
+        places = {shard: place for place, shard in enumerate(reversed(self._offers), 1)}
+        heir_of = self._standbys.heir_of
+        return sorted(mine, key=lambda n: (places.get(n, 0), lacks.get(heir_of(n), 0) > 0, n))
 
     def _sessions_allowed(self, lacks: dict[str, int], slow: bool) -> float:
         """How many working sessions this host may hand over now."""
@@ -203,7 +230,7 @@ class Ownership:
             stretch = self._peers.monitor.detector.limit_s(now) / SUSPECT_S
             gap_s = HEARTBEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
             due = calm_s > gap_s * stretch and placement.next_giver(lacks) == me
-        elif slow or self._holder.draining():
+        elif (slow or self._holder.draining()) and not self._must_leave():
             due = calm_s > HEARTBEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
         else:
             return inf
@@ -215,17 +242,33 @@ class Ownership:
         offered to the `heirs`, each of which lacks so many shards."""
         if self._in_rounds and not sessions_allowed:
             return
+        sessions_to_offer = ROUNDS_OFFERED * sessions_allowed
         for shard in reversed(shards):
             if sessions := self._holder.working_sessions(shard):
-                if sessions_allowed <= 0:
+                if heirs and sessions_to_offer > 0 and shard not in self._offers:
+                    self._offer(shard, heirs)
+                is_next, sessions_to_offer = sessions_to_offer > 0, sessions_to_offer - sessions
+                if sessions_allowed <= 0 or (heirs and not (is_next and self._is_ready(shard))):
                     self._in_rounds = True
                     continue
                 sessions_allowed -= sessions
                 self._round_s = self._now()
-                if self._offers.make(shard, heirs, self._now()):
-                    self.poke()
-                    continue
             self._holder.give_up(shard)
+
+    def _offer(self, shard: int, lacks: dict[str, int]) -> None:
+        if heir := offers.heir_for(self._standbys.heir_of(shard), self._offers, lacks):
+            self._offers[shard] = offers.Offer(heir, self._now())
+            self._standbys.offer(self._offers)
+
+    def _is_ready(self, shard: int) -> bool:
+        """Its heir has the copies, and the other hosts know that they are to leave it alone."""
+        if (offer := self._offers.get(shard)) is None:
+            return True
+        is_known = shard in self._peers.hosts[offer.heir].offered or not self._standbys.heir_of(
+            shard
+        )
+        is_overdue = self._now() > offer.made_s + offers.WAIT_S_MAX
+        return is_overdue or (is_known and self._standbys.is_ready(shard))
 
     async def _take(self, heads: Heads, shards: Collection[int]) -> None:
         owners = {shard: heads.owner(shard) for shard in shards}

@@ -39,6 +39,17 @@ def inheritance(orphans: Sequence[int], lacks: Mapping[str, int], me: str) -> Se
     return orphans[start : start + parts[me]]
 
 
+def share_out(
+    orphans: Sequence[int], heirs: Mapping[int, str], lacks: Mapping[str, int], me: str
+) -> list[int]:
+    """One host's part of the shards that have no live owner. Those for which their owners named
+    `heirs` go there, whoever lacks most: the heirs have copies, and even shares of the work."""
+    left = Counter(lacks)
+    left.subtract(heirs[shard] for shard in orphans if shard in heirs)
+    rest = inheritance([shard for shard in orphans if shard not in heirs], left, me)
+    return [*(shard for shard in orphans if heirs.get(shard) == me), *rest]
+
+
 def next_giver(lacks: Mapping[str, int]) -> str | None:
     """The one host whose turn it is to give working shards up."""
     return min((name for name in lacks if lacks[name] < 0), default=None)

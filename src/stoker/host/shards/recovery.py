@@ -1,21 +1,23 @@
 """Resuming the sessions of all the shards that a host has taken over, from one queue."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import accumulate, islice
 from typing import NamedTuple
 
 from stoker.errors import StokerError, Unavailable
+from stoker.host.core import copies
 from stoker.host.core.backlog import ReplayQueue
-from stoker.host.core.events import ReadFailed, Recovered, Replay
+from stoker.host.core.events import CopyGrew, ReadFailed, Recovered, Replay
 from stoker.host.core.state import SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.shard import Shard
-from stoker.host.storage.records import ROOT, Head, head_key
+from stoker.host.storage.records import ROOT, Head, Record, head_key
+from stoker.host.storage.stored import Stored
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
 
@@ -38,6 +40,8 @@ UNHURRIED_SHARE = 1 / 4
 """The share of the window for replays that nothing waits for yet."""
 SESSION_BYTES = 10_000
 """What starting a session counts for, of a slice."""
+WARM_BYTES = SLICE_BYTES // 8
+"""The same with a copy. Its agents go on only once the loop has turned."""
 
 
 class Unreadable(StokerError):
@@ -54,7 +58,7 @@ class Recovery:
         self.ledger = ledger
         self.compactor = compactor
         self.read = asyncio.Event()
-        """Its backlog is known, or else its `damage`."""
+        """All its rows and its backlog are known, or else its `damage`."""
         self.replayed = asyncio.Event()
 
     async def still_owns(self) -> bool:
@@ -68,6 +72,13 @@ def _is_divisible(session: SessionState) -> bool:
     if tree is None or not session.waking or history.questions or history.loans or tree.loans:
         return False
     return bool(history.journals.keys() - {ROOT})
+
+
+class Warm(NamedTuple):
+    """A standby's copy of a session, and the log's records that it lacks."""
+
+    copy: SessionState
+    records: list[Record]
 
 
 class _Waking(NamedTuple):
@@ -84,7 +95,10 @@ class Replayer:
         self._cpu_s = cpu_s
         self._waited_s = 0.0
         """The wait for the window. It is counted in looks, which are rare on a busy host."""
-        self._queue = ReplayQueue[Shard]()
+        self.find_copy: Callable[[Shard, str, Stored], Warm | None] = lambda *_: None
+        self._queue, self._warm_queue = ReplayQueue[Shard](), ReplayQueue[Shard]()
+        """The second has the sessions with a copy, which need no fetch and no room."""
+        self._warm: dict[Shard, dict[str, Warm]] = {}
         self._shards: dict[Shard, Recovery] = {}
         """The shards whose sessions are in the queue."""
         self._fetching: set[tuple[Shard, str]] = set()
@@ -97,11 +111,20 @@ class Replayer:
         """Note from now on which of its sessions are waited for."""
         shard.backlog.on_awaited = partial(self._on_awaited, shard)
 
-    def add(self, recovery: Recovery) -> None:
-        """The shard has been read, and the nodes have been asked what they hold."""
-        shard = recovery.shard
+    @property
+    def has_urgent_work(self) -> bool:
+        first = next(iter(self._queue), None)
+        return bool(self._next_warm() or (first and self._queue.is_awaited(*first)))
+
+    def add(self, recovery: Recovery, ids: Iterable[str]) -> None:
+        """These of the backlog have been read, and the nodes have been asked what they hold."""
+        shard, backlog = recovery.shard, recovery.shard.backlog
         self._shards[shard] = recovery
-        self._queue.add(shard, shard.backlog)
+        found = {id: self.find_copy(shard, id, backlog.sessions[id]) for id in ids if shard.owned}
+        warm = {id: it for id, it in found.items() if it}
+        self._warm.setdefault(shard, {}).update(warm)
+        self._warm_queue.add(shard, backlog, warm)
+        self._queue.add(shard, backlog, (id for id in found if id not in warm))
         self._stirred.set()
         self._on_resumed(shard)
 
@@ -110,6 +133,8 @@ class Replayer:
         if (recovery := self._shards.pop(shard, None)) is not None:
             recovery.replayed.set()
         self._queue.forget(shard)
+        self._warm_queue.forget(shard)
+        self._warm.pop(shard, None)
         shard.backlog.on_awaited = None
         self._stirred.set()
 
@@ -117,8 +142,8 @@ class Replayer:
         async with self._tasks:
             while await self._stirred.wait():
                 self._stirred.clear()
-                while entry := self._next_ready():
-                    if self._has_room(entry):
+                while (entry := self._next_ready()) or self._next_warm():
+                    if self._next_warm() or (entry and self._has_room(entry)):
                         await self.in_slices(self._resume_ready())
                     else:
                         await asyncio.sleep(WINDOW_LOOK_S)
@@ -152,8 +177,12 @@ class Replayer:
         return sum([it.share for it in self._window]) < room
 
     def _on_awaited(self, shard: Shard, id: str, waited_s: float) -> None:
-        self._queue.on_awaited(shard, id, self._rt.now() - waited_s)
+        for queue in self._queue, self._warm_queue:
+            queue.on_awaited(shard, id, self._rt.now() - waited_s)
         self._stirred.set()
+
+    def _next_warm(self) -> tuple[Shard, str] | None:
+        return next(iter(self._warm_queue), None)
 
     def _next_ready(self) -> tuple[Shard, str] | None:
         """The first that has been fetched. It also starts fetching those that come next."""
@@ -187,13 +216,37 @@ class Replayer:
             self._stirred.set()
 
     def _resume_ready(self) -> Iterator[int]:
-        while (entry := self._next_ready()) and self._has_room(entry):
-            shard, id = entry
-            self._queue.remove(shard, id)
-            if id in shard.backlog.begun:
-                yield self._replay(shard, shard.sessions[id])
+        """Those with a copy go first, unless something waits only for one without."""
+        while True:
+            if (warm := self._next_warm()) and self._warm_queue.is_awaited(*warm):
+                yield self._resume_warm(*warm)
+                continue
+            entry = self._next_ready()
+            if warm and not (entry and self._queue.is_awaited(*entry) and self._has_room(entry)):
+                yield self._resume_warm(*warm)
+            elif entry and self._has_room(entry):
+                shard, id = entry
+                self._queue.remove(shard, id)
+                if id in shard.backlog.begun:
+                    yield self._replay(shard, shard.sessions[id])
+                else:
+                    yield from self._resume(shard, id)
             else:
-                yield from self._resume(shard, id)
+                return
+
+    def _resume_warm(self, shard: Shard, id: str) -> int:
+        (copy, records), found = self._warm[shard].pop(id), shard.backlog.sessions[id]
+        self._warm_queue.remove(shard, id)
+        self._rt.handle(CopyGrew(copy, records, None))
+        if not copies.is_sound(copy):
+            self._queue.add(shard, shard.backlog, [id])
+            return 0
+        self._rt.counters["copies_used"] += 1
+        shard.backlog.add_copy(id, copy)
+        self._rt.handle(Recovered(shard.state, id, copy.history, found.row, found.tail))
+        self._rt.handle(Replay(shard.sessions[id], whole=True))
+        self._on_resumed(shard)
+        return WARM_BYTES
 
     def _resume(self, shard: Shard, id: str) -> Iterator[int]:
         found = shard.backlog.sessions[id]
@@ -238,5 +291,5 @@ class Replayer:
             await asyncio.sleep(RETRY_S)
 
     def _on_resumed(self, shard: Shard) -> None:
-        if not (shard.backlog.sessions or shard.backlog.begun):
+        if shard.damage or not shard.recovering:
             self.forget(shard)

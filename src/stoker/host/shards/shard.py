@@ -70,6 +70,8 @@ class Shard:
         if commit:
             self.log.barrier(finish, id)
             id = BARRIER
+        elif not self.backlog.known:
+            self.backlog.want(id)
         watchers = self.watchers.setdefault(id, {})
         watchers[finish] = None
         timer = loop.call_later(wait_s, finish, False)

@@ -2,23 +2,22 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Collection, Coroutine, Iterator, Sequence
 from typing import NamedTuple
 
 from stoker.host.core.events import ShardRead
 from stoker.host.runtime import Runtime
-from stoker.host.shards.contents import Contents, ranges_of
-from stoker.host.shards.heads import read_heads
+from stoker.host.shards.contents import RECORD_BYTES, Batch, Contents, ranges_of
 from stoker.host.shards.reading import read_shards
-from stoker.host.shards.recovery import RETRY_S, Recovery, Replayer
+from stoker.host.shards.recovery import Recovery, Replayer
+from stoker.host.shards.rows import RowReader, look_up, while_owned
 from stoker.host.shards.shard import Shard
+from stoker.host.storage import aside, chunks
 from stoker.host.storage.merging import FramesMissing, merged_logs, read_tips, with_ends
-from stoker.host.storage.records import Head
 from stoker.host.storage.sources import NO_SOURCES, ShardSources
 from stoker.ledger.frame_keys import Sources, sources_in, sources_key
-from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Range
-from stoker.protocol import stored
+from stoker.ledger.interface import Items, Ledger, Range
+from stoker.protocol.sharding import id_in
 
 logger = logging.getLogger(__name__)
 
@@ -28,9 +27,8 @@ FRAMES_RETRY_S = 0.5
 
 
 class _Found(NamedTuple):
-    """What is stored of one shard."""
+    """What is stored of one shard, besides its rows."""
 
-    rows: Items
     copies: Items
     log: Items
     tombstones: Items
@@ -41,8 +39,8 @@ class _Found(NamedTuple):
 async def _with_frames(ledger: Ledger, read: dict[int, list[Items]]) -> dict[int, _Found]:
     """Complete each shard's log from its frames. It leaves out those that lack any."""
     found, framed = dict[int, _Found](), dict[int, Sources]()
-    for shard, (rows, copies, log, tombstones, sources) in read.items():
-        found[shard] = _Found(rows, copies, log, tombstones, NO_SOURCES)
+    for shard, (copies, log, tombstones, sources) in read.items():
+        found[shard] = _Found(copies, log, tombstones, NO_SOURCES)
         try:
             framed |= sources_in(sources)
         except Exception as error:
@@ -56,16 +54,17 @@ async def _with_frames(ledger: Ledger, read: dict[int, list[Items]]) -> dict[int
     return found
 
 
-async def read_unowned(ledger: Ledger, shard: int) -> tuple[Items, Items, Items] | None:
-    """The arguments of `Contents.sort`, for a shard that its owner is still writing. They may not
-    be of one moment. None if a frame cannot be read."""
-    *kinds, sources = await ledger.read([*ranges_of(shard), Range.key(sources_key(shard))])
-    found = (await _with_frames(ledger, {shard: [*kinds, [], sources]})).get(shard)
-    return found and found[:3]
-
-
 def _ranges(shard: Shard) -> list[Range]:
-    return [*ranges_of(shard.number), shard.tombstones.keys, Range.key(sources_key(shard.number))]
+    _, copies, log = ranges_of(shard.number)
+    return [copies, log, shard.tombstones.keys, Range.key(sources_key(shard.number))]
+
+
+def _note_damage(shard: Shard, error: Exception) -> None:
+    """For damage that cannot be laid to one session."""
+    shard.damage = (
+        f"shard {shard.number} cannot be read from the ledger, so none of its sessions runs: "
+        f"{error!r}"
+    )
 
 
 class Takeovers:
@@ -79,6 +78,9 @@ class Takeovers:
         """The cell was born with every `stride`th shard."""
         self._stride = stride
         self.replayer = Replayer(runtime, cpu_s)
+        self._rows = RowReader(runtime, self.replayer, stride)
+        self.copied_ids: Callable[[int], list[str]] = lambda _: []
+        """The sessions of a shard that this host has copies of."""
         self._rt = runtime
         self._await_claims = await_claims
         self._unfinished: list[Shard] = []
@@ -95,15 +97,28 @@ class Takeovers:
         for each in taken:
             self._unfinished.append(each.shard)
             self.replayer.watch(each.shard)
+            for id in self.copied_ids(each.shard.number):
+                each.shard.backlog.want(id)
         return self._recover(taken)
 
     async def _recover(self, taken: list[Recovery]) -> None:
-        began_s = self._rt.now()
+        began_s, count = self._rt.now(), 0
+
+        def on_found(recovery: Recovery, ids: Collection[str]) -> None:
+            """No session is replayed before the nodes have said which steps they hold."""
+            nonlocal count
+            count += len(ids)
+            if ids and not claims.done():
+                claims.add_done_callback(lambda _: self.replayer.add(recovery, ids))
+            else:
+                self.replayer.add(recovery, ids)
+
         async with asyncio.TaskGroup() as group:
             claims = group.create_task(self._await_claims([each.shard for each in taken]))
             parts = (taken[at : at + READ_SHARDS] for at in range(0, len(taken), READ_SHARDS))
-            count = sum(await asyncio.gather(*(self._queue(part, claims) for part in parts)))
-            claims.cancel()
+            await asyncio.gather(*(self._read(part, on_found) for part in parts))
+            if not count:
+                claims.cancel()
         read_s = self._rt.now() - began_s
         if count:
             for each in taken:
@@ -113,22 +128,26 @@ class Takeovers:
                 len(taken), read_s, count, self._rt.now() - began_s,
             )  # fmt: skip
 
-    async def _queue(self, taken: list[Recovery], claims: asyncio.Task[None]) -> int:
-        """Returns how many sessions they have to replay. A shard that lacks a frame waits alone."""
-        count = 0
-        while True:
-            found = await self._read(taken)
-            ready = [it for it in taken if it.shard.number in found or not it.shard.owned]
-            taken = [each for each in taken if each not in ready]
-            self._note_lacking(ready, taken)
-            await self._fill(ready, found)
-            if count := count + sum(len(each.shard.backlog.sessions) for each in ready):
-                await claims
-            for each in ready:
-                self.replayer.add(each)
-            if not taken:
-                return count
-            await asyncio.sleep(FRAMES_RETRY_S)
+    async def _read(
+        self, taken: list[Recovery], on_found: Callable[[Recovery, Collection[str]], None]
+    ) -> None:
+        """A shard that lacks a frame waits alone."""
+        async with asyncio.TaskGroup() as group:
+            while True:
+                found = await while_owned(taken, self._read_logs)
+                ready = [it for it in taken if it.shard.number in found or not it.shard.owned]
+                taken = [each for each in taken if each not in ready]
+                self._note_lacking(ready, taken)
+                await self._fill(ready, found)
+                for each in ready:
+                    on_found(each, [*each.shard.backlog.sessions])
+                    if each.shard.damage:
+                        each.read.set()
+                sound = [each for each in ready if not each.shard.damage]
+                group.create_task(self._rows.read_rest(sound, on_found))
+                if not taken:
+                    return
+                await asyncio.sleep(FRAMES_RETRY_S)
 
     def _note_lacking(self, ready: list[Recovery], lacking: list[Recovery]) -> None:
         self._lacking.difference_update(each.shard for each in ready)
@@ -143,50 +162,64 @@ class Takeovers:
             if not said:
                 logger.warning("%s", self._rt.warnings["frames"])
 
+    async def _read_logs(self, taken: list[Recovery]) -> dict[int, _Found]:
+        ledger, ranges = taken[0].ledger, {it.shard.number: _ranges(it.shard) for it in taken}
+        return await _with_frames(ledger, await read_shards(ledger, ranges, self._stride))
+
     async def _fill(self, taken: list[Recovery], found: dict[int, _Found]) -> None:
-        """Fill the shards' backlogs. From then on, the sessions that are in none are served. They
-        all begin in one turn of the loop, since the host then counts its tenants' space again."""
-        sorted_ = {each: Contents(each.shard.log.head.billed) for each in taken}
-        await self.replayer.in_slices(self._sort(sorted_, found))
-        for recovery, contents in sorted_.items():
+        """Begin the shards' backlogs, with the sessions that their logs name or that are wanted."""
+        logs = {each: list[Batch]() for each in taken if each.shard.owned}
+        ids = {each: dict[str, None]() for each in logs}
+        await self.replayer.in_slices(self._unpack(logs, ids, found))
+        for each, its in ids.items():
+            its |= dict.fromkeys(each.shard.backlog.take_wanted())
+        rows = await look_up(ids)
+        sorted_ = {each: Contents(each.shard.log.head.billed) for each in logs}
+        await self.replayer.in_slices(self._sort(sorted_, rows, logs, found))
+        for recovery, it in sorted_.items():
             if (shard := recovery.shard).owned and not shard.damage:
-                read = ShardRead(shard.state, contents.idle, contents.active, contents.live)
-                self._rt.handle(read)
-            recovery.read.set()
+                self._rt.handle(ShardRead(shard.state, it.idle, it.active, it.live, ids[recovery]))
             shard.interrupt_polls()
 
-    async def _read(self, taken: list[Recovery]) -> dict[int, _Found]:
-        """The heads have moved, so nothing that an earlier owner sent can change what is read. But
-        several reads are one snapshot only if no newer owner has written in between."""
-        ledger = taken[0].ledger
-        while shards := [each.shard for each in taken if each.shard.owned]:
-            with suppress(LedgerUnavailable):
-                ranges = {shard.number: _ranges(shard) for shard in shards}
-                found = await _with_frames(ledger, await read_shards(ledger, ranges, self._stride))
-                heads = await read_heads(ledger, ranges)
-                for shard in shards:
-                    if stored.decode(heads[shard.number], Head).epoch != shard.epoch:
-                        shard.log.lost()
-                return found
-            await asyncio.sleep(RETRY_S)
-        return {}
+    def _unpack(
+        self,
+        logs: dict[Recovery, list[Batch]],
+        ids: dict[Recovery, dict[str, None]],
+        found: dict[int, _Found],
+    ) -> Iterator[int]:
+        for recovery, batches in logs.items():
+            copies, log, _, _ = found[recovery.shard.number]
+            try:
+                keys = {key: None for key, _, _ in aside.copies_in(copies)}
+                for batch in chunks.read_log(log):
+                    batches.append(batch)
+                    for key, _ in batch[1]:
+                        keys[key] = None
+                    yield RECORD_BYTES * (len(batch[1]) + 1)
+                ids[recovery] |= dict.fromkeys(map(id_in, keys))
+            except Exception as error:
+                _note_damage(recovery.shard, error)
 
-    def _sort(self, taken: dict[Recovery, Contents], found: dict[int, _Found]) -> Iterator[int]:
+    def _sort(
+        self,
+        taken: dict[Recovery, Contents],
+        rows: dict[int, Items],
+        logs: dict[Recovery, list[Batch]],
+        found: dict[int, _Found],
+    ) -> Iterator[int]:
         for recovery, contents in taken.items():
             shard, compactor = recovery.shard, recovery.compactor
-            if not shard.owned:
+            if not shard.owned or shard.damage:
                 continue
-            rows, copies, log, tombstones, sources = found.pop(shard.number)
+            copies, log, tombstones, sources = found.pop(shard.number)
             try:
                 if isinstance(sources, Exception):
                     raise sources
                 shard.tombstones.inherit(tombstones, self._rt.now())
-                yield from contents.sort(rows, copies, log, compactor.usage.inherit_row)
-            except Exception as error:  # The damage cannot be laid to one session.
-                shard.damage = (
-                    f"shard {shard.number} cannot be read from the ledger, so none of its sessions "
-                    f"runs: {error!r}"
-                )
+                its_rows, on_row = rows[shard.number], compactor.usage.inherit_row
+                yield from contents.sort_batches(its_rows, copies, logs[recovery], on_row)
+            except Exception as error:
+                _note_damage(shard, error)
             if shard.owned and not shard.damage:
                 assert isinstance(sources, ShardSources)
                 compactor.inherit(log, sources, contents)

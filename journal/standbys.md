@@ -1,0 +1,3 @@
+# Standbys
+
+**This design is being measured, and is off by default** (`replay_early`). It replaces the runs of [replaying before a handover](replaying-early.md).

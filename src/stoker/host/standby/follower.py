@@ -1,0 +1,309 @@
+"""The standby's side: it builds the copies that owners send, and gives them to a takeover."""
+
+import asyncio
+from array import array
+from bisect import bisect_right
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from math import inf
+
+from stoker.host.cluster.peers import Peers
+from stoker.host.core import copies
+from stoker.host.core.events import CopyEnded, CopyGrew
+from stoker.host.core.state import SessionState
+from stoker.host.runtime import Runtime
+from stoker.host.shards.ownership import Ownership
+from stoker.host.shards.recovery import Warm
+from stoker.host.shards.shard import Shard
+from stoker.host.shards.takeover import Takeovers
+from stoker.host.shards.tombstones import generation_of
+from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Incoming, Update
+from stoker.host.storage import packing, slicing
+from stoker.host.storage.records import Opened, Spilled, outline
+from stoker.host.storage.stored import Stored
+from stoker.protocol.standby import FORGOTTEN, Copied, Copying
+
+BUILDS_AT_ONCE = 4
+"""For shards that are about to be handed over. Other copies are built one at a time."""
+BUILD_LOOK_S = 0.005
+REST_S_MAX = 0.5
+"""After one of those it rests for as long as that took, to leave time for its own sessions."""
+FORSAKEN_S = 10.0
+"""Copies outlast their owner's silence by this long, if no other host has taken their shard."""
+OFFER_KEPT_S = 2.0
+"""An offer ends just before the takeover."""
+ENDS_AT_ONCE, END_GAP_S = 4, 0.001
+
+
+@dataclass(slots=True, eq=False)
+class _Copy:
+    begun: Begun
+    parts: list[bytes] = field(default_factory=list)
+    grown: list[Grown] = field(default_factory=list)
+    """These two wait for `session`."""
+    session: SessionState | None = None
+    seqs: "array[int]" = field(default_factory=lambda: array("Q"))
+    """Of each record that it has had since it was begun."""
+    is_ended: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class _Owner:
+    incarnation: str
+    address: str
+    stream: Incoming
+    heard_s: float
+    is_forgotten: bool = False
+    shards: dict[int, "_Followed"] = field(default_factory=dict)
+    hurried: list[int] = field(default_factory=list)
+    copies: dict[int, _Copy] = field(default_factory=dict)
+    """By serial number."""
+    building: dict[int, None] = field(default_factory=dict)
+
+
+@dataclass(slots=True, eq=False)
+class _Followed:
+    owner: _Owner
+    through: int
+    offered_s: float = -inf
+    copies: dict[str, _Copy] = field(default_factory=dict)
+
+
+def records_to_add(copy: _Copy, through: int, found: Stored) -> int | None:
+    """How many of the last records in the ledger's log the copy lacks. None if it may lack others,
+    or has any that the ledger has not."""
+    session, row, seqs, began = copy.session, found.row, found.seqs, copy.begun.seq
+    if session is None or not copies.is_sound(session) or found.damage:
+        return None
+    first, uid = found.tail and outline(found.tail[0]), session.uid
+    if not (row.generation == generation_of(uid) if row else type(first) is Opened):
+        return None
+    through, compacted = max(through, began), row.through if row else 0
+    if compacted > through or (row.segment_blobs() if row else []) != copy.begun.segments:
+        return None
+    if type(first) is Opened and first.uid != uid:
+        return None
+    had = bisect_right(seqs, through)
+    in_both = seqs[bisect_right(seqs, began) : had]
+    if in_both != [*copy.seqs[bisect_right(copy.seqs, compacted) :]]:
+        return None
+    return None if Spilled in map(type, found.tail[had:]) else len(seqs) - had
+
+
+class Follower:
+    def __init__(
+        self, runtime: Runtime, takeovers: Takeovers, peers: Peers, ownership: Ownership
+    ) -> None:
+        self._rt, self._takeovers, self._ownership = runtime, takeovers, ownership
+        self._monitor = peers.monitor
+        self._owners: dict[str, _Owner] = {}
+        self._shards: dict[int, _Followed] = {}
+        self._unbuilt: list[tuple[_Owner, _Copy]] = []
+        self._building = 0
+        self._in_use: list[tuple[Shard, SessionState]] = []
+        """The copies that a takeover has been given, until their sessions have woken."""
+        self._ending: list[SessionState] = []
+        self._stirred = asyncio.Event()
+        takeovers.replayer.find_copy, peers.standby = self._give, self.shards
+        takeovers.copied_ids = self._ids
+
+    def shards(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Those that it stands by for, and those of them that it has been offered."""
+        others = [number for number in self._shards if number not in self._rt.shards]
+        since_s = self._rt.now() - OFFER_KEPT_S
+        return (*others,), tuple(n for n in others if self._shards[n].offered_s > since_s)
+
+    @property
+    def busy(self) -> bool:
+        """It is replaying sessions that are about to be handed over."""
+        return any(owner.hurried and owner.building for owner in self._owners.values())
+
+    @property
+    def count(self) -> int:
+        return sum(len(owner.copies) for owner in self._owners.values())
+
+    def sessions(self) -> Iterator[SessionState]:
+        for followed in self._shards.values():
+            yield from (copy.session for copy in followed.copies.values() if copy.session)
+
+    # The stream
+
+    def on_copying(self, address: str, message: Copying) -> None:
+        owner, now = self._owners.get(message.incarnation), self._rt.now()
+        if owner is not None and message.stream < owner.stream.stream:
+            return
+        if owner is None or message.stream > owner.stream.stream:
+            if owner is not None:
+                self._forget(owner)
+            owner = _Owner(message.incarnation, address, Incoming(message.stream), now)
+            self._owners[message.incarnation] = owner
+            self._stirred.set()
+        owner.heard_s = now
+        try:
+            for update in () if owner.is_forgotten else owner.stream.take(message):
+                self._apply(owner, update)
+        except Exception:
+            self._rt.state.errors.report("a standby", "it dropped one host's copies")
+            self._forget(owner)
+        self._monitor.on_word(owner.incarnation, bool(owner.shards))
+        self._answer(owner)
+
+    def _answer(self, owner: _Owner) -> None:
+        count = FORGOTTEN if owner.is_forgotten else owner.stream.count
+        copied = Copied(owner.stream.stream, count, [*owner.building], True)
+        self._rt.send(owner.address, copied)
+
+    def _apply(self, owner: _Owner, update: Update) -> None:
+        for number in update.unfollowed:
+            if number in owner.shards and number not in self._rt.shards:
+                self._unfollow(number)
+        for number, through in update.through.items():
+            if (followed := owner.shards.get(number)) is not None:
+                followed.through = through
+            elif number not in self._rt.shards:
+                self._unfollow(number)
+                owner.shards[number] = self._shards[number] = _Followed(owner, through)
+        owner.hurried = update.hurried
+        for followed in filter(None, map(owner.shards.get, update.hurried)):
+            followed.offered_s = self._rt.now()
+        for serial in update.ended:
+            if (copy := owner.copies.get(serial)) is not None:
+                self._end(owner, copy)
+        if (begun := update.begun) and (followed := owner.shards.get(begun.shard)):
+            followed.copies[begun.id] = owner.copies[begun.serial] = _Copy(begun)
+        if (part := update.part) and (copy := owner.copies.get(part.serial)):
+            copy.parts.append(part.data)
+            if part.is_last:
+                owner.building[part.serial] = None
+                self._unbuilt.append((owner, copy))
+                self._stirred.set()
+        for grown in update.grown:
+            if (copy := owner.copies.get(grown.serial)) is not None:
+                copy.seqs.extend(grown.seqs)
+                if copy.session is None:
+                    copy.grown.append(grown)
+                else:
+                    self._rt.handle(CopyGrew(copy.session, grown.records, grown.unrun))
+
+    def _forget(self, owner: _Owner) -> None:
+        owner.is_forgotten = True
+        for number in [*owner.shards]:
+            self._unfollow(number)
+
+    def _unfollow(self, number: int) -> None:
+        if (followed := self._shards.get(number)) is not None:
+            for copy in [*followed.copies.values()]:
+                self._end(followed.owner, copy)
+            del self._shards[number], followed.owner.shards[number]
+
+    def _end(self, owner: _Owner, copy: _Copy) -> None:
+        self._detach(owner, copy)
+        if copy.session is not None:
+            self._ending.append(copy.session)
+            self._stirred.set()
+
+    def _detach(self, owner: _Owner, copy: _Copy) -> None:
+        begun, copy.is_ended = copy.begun, True
+        del owner.copies[begun.serial], owner.shards[begun.shard].copies[begun.id]
+        owner.building.pop(begun.serial, None)
+
+    # Building
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                while True:
+                    await self._wait()
+                    self._tidy()
+                    while (due := self._take_unbuilt()) is not None:
+                        self._building += 1
+                        group.create_task(self._build(*due))
+                    while self._ending:
+                        for _ in range(min(ENDS_AT_ONCE, len(self._ending))):
+                            self._rt.handle(CopyEnded(self._ending.pop()))
+                        await asyncio.sleep(END_GAP_S)
+        finally:
+            self._building = 0
+            for owner in self._owners.values():
+                self._forget(owner)
+
+    async def _wait(self) -> None:
+        is_idle = not (self._owners or self._in_use)
+        timer = None if is_idle else self._rt.clock.call_later(2 * UPDATE_S, self._stirred.set)
+        await self._stirred.wait()
+        self._stirred.clear()
+        if timer is not None:
+            timer.cancel()
+
+    def _take_unbuilt(self) -> tuple[_Owner, _Copy] | None:
+        self._unbuilt = [(owner, copy) for owner, copy in self._unbuilt if not copy.is_ended]
+        for place, (owner, copy) in enumerate(self._unbuilt):
+            if copy.begun.shard in owner.hurried and self._building < BUILDS_AT_ONCE:
+                return self._unbuilt.pop(place)
+        if self._unbuilt and not self._building and not self._takeovers.busy:
+            return self._unbuilt.pop(0)
+        return None
+
+    async def _build(self, owner: _Owner, copy: _Copy) -> None:
+        began_s = self._rt.now()
+        await self._takeovers.replayer.in_slices(self._unpack(copy))
+        while not copy.is_ended and copy.session and copies.is_behind(copy.session):  # noqa: ASYNC110
+            await asyncio.sleep(BUILD_LOOK_S)
+        if not copy.is_ended:
+            del owner.building[copy.begun.serial]
+            self._answer(owner)
+        if copy.begun.shard not in owner.hurried:
+            await asyncio.sleep(min(self._rt.now() - began_s, REST_S_MAX))
+        self._building -= 1
+        self._stirred.set()
+
+    def _unpack(self, copy: _Copy) -> Iterator[int]:
+        history = yield from slicing.decoding_history((yield from packing.expanding(copy.parts)))
+        if copy.is_ended:
+            return
+        records = [record for grown in copy.grown for record in grown.records]
+        copy.session = copies.begin(copy.begun.id, history)
+        self._rt.handle(CopyGrew(copy.session, records, copy.grown[-1].unrun))
+        copy.parts, copy.grown = [], []
+        self._rt.counters["copies_made"] += 1
+
+    def _tidy(self) -> None:
+        rt = self._rt
+        for number, followed in [*self._shards.items()]:
+            if (taken := rt.shards.get(number)) is not None:
+                if not taken.recovering:
+                    self._unfollow(number)
+            elif self._ownership.has_gone_elsewhere(number, followed.through):
+                self._unfollow(number)
+        for owner in [*self._owners.values()]:
+            is_forsaken = rt.now() > owner.heard_s + FORSAKEN_S
+            if is_forsaken:
+                self._forget(owner)
+            if is_forsaken:
+                del self._owners[owner.incarnation]
+        in_use, self._in_use = self._in_use, []
+        for shard, copy in in_use:
+            session = shard.sessions.get(copy.id)
+            if copy.id in shard.backlog.sessions or (session and session.waking):
+                self._in_use.append((shard, copy))
+            else:
+                self._ending.append(copy)
+
+    # A takeover
+
+    def _ids(self, shard: int) -> list[str]:
+        return [*followed.copies] if (followed := self._shards.get(shard)) else []
+
+    def _give(self, shard: Shard, id: str, found: Stored) -> Warm | None:
+        followed = self._shards.get(shard.number)
+        if followed is None or (copy := followed.copies.get(id)) is None:
+            return None
+        if (count := records_to_add(copy, followed.through, found)) is None:
+            self._rt.counters["copies_wasted"] += 1
+            self._end(followed.owner, copy)
+            return None
+        assert copy.session is not None
+        self._detach(followed.owner, copy)
+        self._in_use.append((shard, copy.session))
+        self._stirred.set()
+        return Warm(copy.session, found.tail[len(found.tail) - count :])

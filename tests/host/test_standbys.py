@@ -1,0 +1,102 @@
+"""A standby has copies of the sessions that are dear to replay, and a takeover goes on from them."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from stoker.host.standby import feeder
+from stoker.protocol.sharding import shard_of
+from tests.host.rig import reach, simulated
+from tests.host.test_stopping import took_s
+
+LANES = [[(14, 1)], [(3, 2), (7, 1)], [(4, 3)]]
+"""Children that end, restart and follow one another, for 70 s."""
+
+
+def ids_on(c, host, count):
+    shards = c.hosts[host].shards
+    return [id for n in range(999) if shard_of(id := f"s{n}", c.config.shards) in shards][:count]
+
+
+async def open_crews(c, ids, size=60_000):
+    args = {"lanes": LANES, "size": size}
+    return [await c.user.open("crew", args | {"label": "crew"}, id=id) for id in ids]
+
+
+async def finish(c, sessions, size=60_000):
+    """Each has the answer of a session that meets no fault, and none of its steps ran twice."""
+    answers = [await session.result() for session in sessions]
+    assert set(c.runs.values()) == {len(sessions)}
+    (calm,) = await open_crews(c, ["calm"], size)
+    assert answers == [await calm.result()] * len(sessions)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("seed", range(3))
+@simulated(replay_early=True, slots=200, hosts=4, shards=24)
+async def test_a_lost_hosts_sessions_go_on_with_no_replay(c, fault, seed):
+    sessions = await open_crews(c, ids_on(c, "host-0", 12))
+    await asyncio.sleep(21 + 21.37 * seed)
+    getattr(c, fault)("host-0")
+    waited_s = await took_s(reach(lambda: c.counters()["copies_used"] == len(sessions)))
+    assert waited_s < {"kill": 0.2, "pause": 0.9}[fault]
+    await finish(c, sessions)
+    assert not c.counters()["entries_replayed"]
+
+
+@simulated(replay_early=True, slots=200, hosts=4, shards=48)
+async def test_the_work_is_spread_evenly_even_if_one_host_lacks_many_shards(c):
+    sessions = await open_crews(c, ids := ids_on(c, "host-0", 30))
+    await asyncio.sleep(30)
+    c.kill("host-3")
+    await asyncio.sleep(5)
+    c.start("host-3")
+    await reach(lambda: "host-3" in c.hosts and c.hosts["host-3"].shards)
+    await asyncio.sleep(15)
+    ids = [id for id in ids if shard_of(id, 48) in c.hosts["host-0"].shards]
+    c.kill("host-0")
+    await asyncio.sleep(0.5)
+    heirs = Counter(n for id in ids for n, it in c.hosts.items() if shard_of(id, 48) in it.shards)
+    assert heirs.total() == len(ids) and max(heirs.values()) <= len(ids) / 2
+    await finish(c, sessions)
+
+
+@simulated(replay_early=True, slots=200)
+async def test_an_owner_that_stutters_keeps_its_shards(c):
+    sessions = await open_crews(c, ids_on(c, "host-0", 3))
+    await asyncio.sleep(20)
+    for _ in range(15):
+        c.pause("host-0")
+        await asyncio.sleep(0.6)
+        c.resume("host-0")
+        await asyncio.sleep(2.93)
+    assert c.counters()["copies_made"] == 3 and not c.counters()["takeovers"]
+    await finish(c, sessions)
+
+
+@simulated(replay_early=True, slots=200)
+async def test_a_cheap_or_brief_turn_gets_no_copy_and_a_copy_ends_after_its_turn(c):
+    await (await c.user.open("once", {"seconds": 30})).result()
+    await (await c.user.open("once", {"seconds": 0.3, "size": 500_000})).result()
+    assert not c.counters()["copies_sent"]
+    c.runs.clear()
+    await finish(c, await open_crews(c, ["dear"]))
+    assert c.counters()["copies_made"] == 2
+    await asyncio.sleep(feeder.RESTING_S + 12)
+    for host in c.hosts.values():
+        assert not (host._rt.executor._runs or any(host._follower.shards()) or host._feeder._links)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@simulated(replay_early=True, slots=200, hosts=3, shards=12)
+async def test_a_rolling_restart_replays_nothing_while_an_agent_waits(c, seed):
+    sessions = await open_crews(c, [f"s{n}" for n in range(12)], size=100)
+    await asyncio.sleep(8 + seed)
+    for name in [*c.hosts]:
+        await c.hosts[name].drain()
+        c.kill(name)
+        c.start(name)
+        await reach(lambda: name in c.hosts and len(c.hosts[name].shards) == 4)  # noqa: B023
+    assert c.counters()["copies_used"] and not c.counters()["entries_replayed"]
+    await finish(c, sessions, size=100)
