@@ -1,4 +1,4 @@
-"""A standby has copies of the sessions that are dear to replay, and a takeover goes on from them."""
+"""A standby has copies of the sessions that are dear to replay. A takeover goes on from them."""
 
 import asyncio
 from collections import Counter
