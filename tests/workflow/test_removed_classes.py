@@ -98,3 +98,13 @@ def test_a_class_that_has_moved_is_found_beside_an_earlier_version(tmp_path):
         moved = f"import other, stoker\n{EARLIER}"
         write(tmp_path, main=source(moved, "", "return self.it is other.State.PAID"))
         assert node.run(tmp_path, "a", state)[0] == [True]
+
+
+def test_a_renamed_class_of_a_kept_version_is_not_taken_for_its_namesake(tmp_path):
+    main = source("import orders, payments", "", "self.it = orders.State.PAID")
+    write(tmp_path, orders=STATE, payments=STATE, main=main)
+    with nodes(1) as [node]:
+        _, state = node.run(tmp_path, "a")
+        kept = source("import sales, payments", "", "return self.it is payments.State.PAID")
+        write(tmp_path, sales=STATE.replace("State", "Stage"), v1=kept)
+        assert "no longer has" in str(node.run(tmp_path, "a", state, module="v1")[0])

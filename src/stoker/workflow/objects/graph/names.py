@@ -56,7 +56,8 @@ class Finder:
             if package == graph.home.partition(".")[0]:
                 module = imported.package + dot + rest
             if key in (*graph.reached, *graph.routes) and module not in imported.modules:
-                return self._elsewhere(qualified_name)
+                is_alike = classes_then in (None, digest_of_classes(imported))
+                return self._elsewhere(qualified_name) if is_alike else ABSENT
         found = look_up(_module(module), qualified_name)
         if found is not ABSENT or classes_then != digest_of_classes(imported):
             return found
