@@ -1,10 +1,11 @@
 """What checkpoints, forks and rewinds of a workspace cost, on a replicated cluster on this machine.
 
-python benchmarks/checkpoints.py [FILES:MEGABYTES [FOLDER]]
+python benchmarks/checkpoints.py [FILES:MEGABYTES [FOLDER [FORKS]]]
 
 The files are those of directories.py, and FOLDER is where the cluster and its workspaces go. Times
 are a client's, from a message to its event. A fork counts as ready once it has run a command, which
-writes one file. Every fork and rewind is then checked against a hash of every file.
+writes one file. Every fork and rewind is then checked against a hash of every file. First forks are
+those of a new session, and later ones find the directories that its earlier forks have left.
 """
 
 import asyncio
@@ -49,9 +50,11 @@ async def team(base: stoker.Checkpoint, count: int) -> None:
 
 
 @app.agent
-async def lead(source: str) -> None:
-    await (repo := Repo()).take(source)
-    base = await repo.checkpoint()
+async def lead(source: str = "", base: stoker.Checkpoint | None = None) -> None:
+    await (repo := Repo()).do("true")
+    if base is None:
+        await repo.take(source)
+        base = await repo.checkpoint("base")
     while True:
         match await stoker.receive(list[str]):
             case ["run", command]:
@@ -64,17 +67,17 @@ async def lead(source: str) -> None:
                 await team(base, int(count))
 
 
-async def main(shape="3000:60", folder=None):
+async def main(shape="3000:60", folder=None, most=FORKS):
     from directories import generate, report
 
     files, megabytes = map(int, shape.split(":"))
     with tempfile.TemporaryDirectory() as source, tempfile.TemporaryDirectory(dir=folder) as top:
         generate(Path(source), files, megabytes * 1e6)
         base = ClusterConfig(app=__file__, data=f"{top}/data", directories=top)
-        boxes = [[InstanceConfig(name="box", slots=FORKS)]]
+        boxes = [[InstanceConfig(name="box", slots=2 * FORKS)]]
         config = plan(base, boxes, hosts=1, globals=1)
         async with LocalCluster(config) as cluster, stoker.AsyncClient(cluster.urls) as client:
-            session = await client.open("lead", {"source": source})
+            session = first = await client.open("lead", {"source": source})
 
             async def turn(*words):
                 began = time.perf_counter()
@@ -96,16 +99,23 @@ async def main(shape="3000:60", folder=None):
                 assert (await turn("run", DIGEST))[1] == digest
             report("a rewind of 21 changes", *rewinds)
             report("  the next command", *commands)
-            for count in 1, FORKS:
-                times, sizes = [], []
+            for count in sorted({1, int(most)}):
+                times, sizes = ([], []), []
                 for _ in range(ROUNDS):
-                    before = stored()
-                    times.append((await turn("forks", str(count)))[0])
-                    sizes.append(sum(size for name, size in stored().items() if name not in before))
-                    found = (await session.next_event()).value
-                    assert found == [digest] * count, (found, digest)
-                    await asyncio.sleep(count / 3)  # They are being deleted.
-                report(f"{count} forks at once, ready to work", *times)
+                    base = stoker.Checkpoint(first.id, "base")
+                    session = await client.open("lead", {"base": base})
+                    await turn("run", "true")
+                    for each in times:
+                        before = stored()
+                        each.append((await turn("forks", str(count)))[0])
+                        sizes.append(sum(it for name, it in stored().items() if name not in before))
+                        found = (await session.next_event()).value
+                        assert found == [digest] * count, (found, digest)
+                        await asyncio.sleep(0.5)
+                    await session.delete()
+                    await asyncio.sleep(count * files / 9000)  # They are being deleted.
+                report(f"{count} first forks at once, ready to work", *times[0])
+                report(f"{count} later forks at once, ready to work", *times[1])
                 print(f"    each stored at most {max(sizes) // count:,} bytes")
 
 

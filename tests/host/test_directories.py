@@ -16,7 +16,7 @@ import stoker
 from stoker.blobs.interface import BlobMissing
 from stoker.blobs.names import layer_prefix, name_blob
 from stoker.config import TenantConfig
-from stoker.host.core import proposals
+from stoker.host.core import checkpoints
 from stoker.host.storage.reader import blobs_needed
 from stoker.ledger.interface import Range
 from stoker.sandbox.directories import Directories
@@ -168,7 +168,7 @@ async def test_an_outage_of_the_store_delays_a_call_and_a_lost_blob_parks_it(c):
 @simulated(shards=1)
 async def test_past_a_sessions_count_of_blobs_the_last_state_stands(c, monkeypatch):
     session, _ = await begin(c)
-    monkeypatch.setattr(proposals, "SESSION_BLOBS_MAX", 3)
+    monkeypatch.setattr(checkpoints, "SESSION_BLOBS_MAX", 3)
     assert await turn(session, "a") == ["a", 0]
     with pytest.raises(stoker.SessionFailed, match="SESSION_BLOBS_MAX"):
         await session.send("b")

@@ -45,7 +45,9 @@ class Sandbox:
     def forget(self, object_id):
         self.world.later.append(lambda: self.state.gone(object_id))
 
-    def remove(self, object_id):
+    def drop_spares(self, session): ...
+
+    def remove(self, object_id, may_be_spare=False):
         assert all(job.invoke.target.object != object_id for job in self.running)
 
     def lapse(self):

@@ -14,6 +14,7 @@ from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.testing import Rehearsal
 from stoker.workspace.directory import MANY_PATHS, DurableDirectory, on_the_spot
 from stoker.workspace.folders import path_for
+from stoker.workspace.unpacking import Unpacking
 from tests.workspace import forks_app
 
 FILL = (
@@ -64,10 +65,10 @@ def test_a_class_keeps_its_own_methods_of_those_names():
 
 
 async def test_large_forks_take_turns_and_a_small_rewind_does_not_wait(tmp_path):
-    blobs, turn, roots = MemoryBlobs(), asyncio.Lock(), []
+    blobs, shared, roots = MemoryBlobs(), Unpacking(), []
     first, fork = (
         DurableDirectory(
-            path_for(str(tmp_path)), stoker.Directory(), blobs, 0, on_the_spot, bulk_turn=turn
+            path_for(str(tmp_path)), stoker.Directory(), blobs, 0, on_the_spot, unpacking=shared
         )
         for _ in range(2)
     )
@@ -78,7 +79,7 @@ async def test_large_forks_take_turns_and_a_small_rewind_does_not_wait(tmp_path)
         await first.save(result := Result(OK, b"", Timing()), layer_prefix("", 0, number))
         roots.append(manifest_in(result.state_version))
         assert first.resume(roots[-1])
-    async with turn:
+    async with shared.bulk_turn:
         forking = asyncio.create_task(fork.rewind("", roots[1]))
         await asyncio.wait_for(first.rewind(roots[1], roots[0]), 60)
         assert not (await asyncio.wait([forking], timeout=0.2))[0]

@@ -10,13 +10,15 @@ journal/bugs/background-work-was-lost.md.
 
 import asyncio
 import logging
+import os
 import shutil
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from errno import EBUSY, EDQUOT, EMFILE, ENFILE, ENOSPC
+from errno import EAGAIN, EBUSY, EDQUOT, EMFILE, ENFILE, ENOSPC
 from functools import partial
+from math import inf
 from typing import Any, NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
@@ -30,6 +32,7 @@ from stoker.sandbox.pool.blame import worker_lost
 from stoker.sandbox.pool.crew import TIGHT_IDLE_S, UNSAVED_IDLE_S
 from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Headroom
 from stoker.sandbox.save_room import Claim, SaveRoom
+from stoker.sandbox.spares import COST_MIN, Spares
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.tooling import result_of
 from stoker.workspace.directory import (
@@ -41,13 +44,14 @@ from stoker.workspace.directory import (
     under_quota,
 )
 from stoker.workspace.folders import path_for
+from stoker.workspace.unpacking import Unpacking
 
 T = TypeVar("T")
 
 ROOM_GAP_S, ROOM_GAP_MAX_S = 1.0, 60.0
 SAVE_GAP_MAX_S = 8.0
 """The save of a failed call gives up after this gap, since the next call may be what frees room."""
-_PASSING = ENOSPC, EDQUOT, EMFILE, ENFILE, EBUSY
+_PASSING = ENOSPC, EDQUOT, EMFILE, ENFILE, EBUSY, EAGAIN
 
 _threads = ThreadPoolExecutor(32, "stoker-files")
 
@@ -103,7 +107,10 @@ class Directories:
         self._tasks: set[asyncio.Task[None]] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """A lock for each path. A job is reported stopped at once, while its copying goes on."""
-        self._room, self._bulk_turn = Headroom(), asyncio.Lock()
+        self._room, self._unpacking = Headroom(), Unpacking(has_helpers=offload is in_a_thread)
+        self._spares = Spares(self._remove_spare)
+        self._setting_aside: dict[asyncio.Task[None], str] = {}
+        """The session of each directory that is about to be a spare."""
         self.save_room = SaveRoom()
 
     # What the sandbox state asks for.
@@ -128,7 +135,7 @@ class Directories:
                 self._offload,
                 rules or LOOP_RULES,
                 lineage,
-                self._bulk_turn,
+                self._unpacking,
             )
             held = self._held[target.object] = _Held(files, owner)
         held.job, held.owner, job.directory = job, owner, held.files.path
@@ -143,9 +150,20 @@ class Directories:
         _keep_for(held, UNSAVED_IDLE_S if job.keeps and job.intact else TIGHT_IDLE_S)
         asyncio.get_running_loop().call_soon(self._ended, job, worker_lost())
 
-    def remove(self, object_id: str) -> None:
-        if held := self._held.pop(object_id, None):
-            self._in_turn(held, held.files.remove)
+    def remove(self, object_id: str, may_be_spare: bool = False) -> None:
+        if (held := self._held.pop(object_id, None)) is None:
+            return
+        if may_be_spare and sum(layer.cost for layer in held.files.layers) >= COST_MIN:
+            task = self._in_turn(held, partial(self._set_aside, held))
+            self._setting_aside[task] = held.owner.session
+            task.add_done_callback(lambda done: self._setting_aside.pop(done, None))
+        else:
+            self._in_turn(held, lambda: held.files.remove())
+
+    def drop_spares(self, session: str) -> None:
+        self._spares.drop(session)
+        for task in [task for task, its in self._setting_aside.items() if its == session]:
+            del self._setting_aside[task]
 
     def save(self, object_id: str, version: str) -> bool:
         if (held := self._held.get(object_id)) is None:
@@ -184,10 +202,14 @@ class Directories:
             self._finish(held, job, result if held.files.is_in_place else self._displaced(job))
 
     def surplus(self) -> list[str]:
-        """The idle objects that must go, since the disk or the memory is nearly full."""
-        if not self._held or not (self._room.tight(0) or self._disk_is_tight()):
+        """The idle objects that must go, since the disk or the memory is nearly full. Spares go
+        before any does."""
+        self._spares.drop_older(now := asyncio.get_running_loop().time())
+        if not (self._held or self._spares) or not (self._room.tight(0) or self._disk_is_tight()):
             return []
-        now = asyncio.get_running_loop().time()
+        if self._spares:
+            self._spares.drop_older(inf)
+            return []
         idle = sorted(
             (held.stays_until_s, object_id)
             for object_id, held in self._held.items()
@@ -202,8 +224,46 @@ class Directories:
                 held.copying.cancel()
             self.stop_saving(object_id)
             self.remove(object_id)
+        self._setting_aside.clear()
+        self._spares.drop_older(inf)
         if self._tasks:
             await asyncio.wait(self._tasks)
+        self._unpacking.close()
+
+    async def _set_aside(self, held: _Held) -> None:
+        """It leaves its object's path, where a call may yet restore that object."""
+        with suppress(OSError):
+            if held.files.layers:
+                await held.files.move_to(path_for(self._ctx.cluster.directories))
+                if asyncio.current_task() in self._setting_aside:
+                    now = asyncio.get_running_loop().time()
+                    return self._spares.add(held.owner.session, held.files, now)
+        await held.files.remove()
+
+    def _remove_spare(self, files: DurableDirectory) -> None:
+        self._tasks.add(task := asyncio.create_task(files.remove()))
+        task.add_done_callback(self._tasks.discard)
+
+    async def _from_a_spare(self, held: _Held, root: str) -> bool:
+        """Whether an ended object's directory has been made into this one, with these files."""
+        session, empty = held.owner.session, held.files
+        if coming := [task for task, its in self._setting_aside.items() if its == session]:
+            await asyncio.wait(coming)
+        if empty.is_in_place or not self._spares.has(session):
+            return False
+        if (
+            spare := self._spares.take(session, empty.kind, stack := await empty.load(root))
+        ) is None:
+            return False
+        try:
+            await spare.move_to(os.path.dirname(empty.path))
+        except BaseException:
+            await spare.remove()
+            raise
+        held.files = spare
+        self._ctx.counters["sandbox_directories_switched"] += 1
+        await spare.switch_to(stack)
+        return True
 
     def _disk_is_tight(self) -> bool:
         with suppress(OSError):
@@ -233,7 +293,7 @@ class Directories:
                 return self._finish(held, job, self._displaced(job))
         else:
             try:
-                await _put_back(held.files, job, root)
+                await self._put_back(held, job, root)
             except Exception as error:
                 await held.files.remove()
                 return self._finish(held, job, self._cannot_prepare(job, error))
@@ -243,6 +303,16 @@ class Directories:
                 job.copied_s = asyncio.get_running_loop().time() - began_s
         held.copying = None
         self._runner.begin(job)
+
+    async def _put_back(self, held: _Held, job: SandboxJob, root: str) -> None:
+        assert job.invoke.target is not None
+        if checkpoint := job.invoke.target.files:
+            if not await self._from_a_spare(held, checkpoint):
+                await held.files.rewind(root, checkpoint)
+            return
+        await held.files.prepare(job.newer_files or root)
+        if job.newer_files:  # No host knows of their blobs, so no result may need them.
+            await held.files.rebase(root)
 
     def _cannot_prepare(self, job: SandboxJob, error: Exception) -> Result:
         """The call has not begun, so its agent never hears of this."""
@@ -345,15 +415,6 @@ class Directories:
         _keep_for(held, UNSAVED_IDLE_S if job.leaves_unsaved(result) else TIGHT_IDLE_S)
         result.timing.recompute_s += job.copied_s
         self._ended(job, result)
-
-
-async def _put_back(files: DurableDirectory, job: SandboxJob, root: str) -> None:
-    assert job.invoke.target is not None
-    if checkpoint := job.invoke.target.files:
-        return await files.rewind(root, checkpoint)
-    await files.prepare(job.newer_files or root)
-    if job.newer_files:  # No host knows of their blobs, so no result may need them.
-        await files.rebase(root)
 
 
 def _keep_for(held: _Held, seconds: float) -> None:

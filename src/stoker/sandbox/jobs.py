@@ -84,8 +84,12 @@ class JobRunner(Protocol):
 
 
 class ObjectRunner(JobRunner, Protocol):
-    def remove(self, object_id: str) -> None:
-        """Delete the files of an object that is gone, and is not expected back."""
+    def remove(self, object_id: str, may_be_spare: bool = False) -> None:
+        """Delete the files of an object that is gone, and is not expected back. If they
+        `may_be_spare`, they may stay for a fork of the same session."""
+
+    def drop_spares(self, session: str) -> None:
+        """Its binding is over."""
 
     def save(self, object_id: str, version: str) -> bool:
         """Save how an idle object's files differ from this version. Answered by

@@ -39,6 +39,8 @@ class _Object:
     doomed: bool = False
     leaving: bool = False
     """Its files go too, once it is gone."""
+    is_discarded: bool = False
+    """Its agent has ended, so its files may serve another object of the session."""
     saving: bool = False
     """It is doomed, and what its programs wrote after its last call is being saved first."""
     forgetting: bool = False
@@ -197,6 +199,7 @@ class SandboxState:
             for object_id in message.objects:
                 if held := session.objects.get(object_id):
                     self._stop_saving(object_id, held)
+                    held.is_discarded = True
                     self._doom(session, object_id, held, _superseded())
 
     def release(self, message: Release) -> None:
@@ -259,6 +262,7 @@ class SandboxState:
         self._dying_by.clear()
         for session in self._sessions.values():
             session.binding = None
+            self._runner.drop_spares(session.id)
             for object_id, held in session.objects.items():
                 lost = failed("LeaseLost", "the sandbox could not renew its lease", Retry.FREE)
                 self._doom(session, object_id, held, lost, leaving=False)
@@ -383,6 +387,7 @@ class SandboxState:
         session.touched = True
         if session.binding and session.binding.fence <= fence:
             session.binding = None
+            self._runner.drop_spares(session.id)
             for object_id, held in session.objects.items():
                 self._doom(session, object_id, held, Refusal.UNBOUND, saves=saves)
         if not saves and fence >= session.last_fence:
@@ -424,8 +429,8 @@ class SandboxState:
             held.doomed = False
             self._announce_if_quiet(session)
         if held.leaving:
-            held.leaving = False
-            self._runner.remove(object_id)
+            self._runner.remove(object_id, held.is_discarded and session.binding is not None)
+            held.leaving = held.is_discarded = False
         job, held.next = held.next, None
         if job is None or job.verdict is not None:
             return

@@ -3,16 +3,14 @@
 import errno
 import os
 import stat
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-
-from zstandard import decompress
 
 from stoker.errors import TooLarge
 from stoker.workspace import layers
 from stoker.workspace.attributes import Attributes, attributes_of, set_attributes
-from stoker.workspace.disk import FILE, Cursor, PathChanged, open_in, split
-from stoker.workspace.layers import Extent, Item, Layer, Manifest, digest_of, find, place_of
+from stoker.workspace.disk import FILE, Cursor, PathChanged, make_top_folder, open_in, split
+from stoker.workspace.layers import TOP, Extent, Item, Layer, Manifest, digest_of, find, place_of
 from stoker.workspace.scanning import FileStamp, ScannedTree
 
 
@@ -141,6 +139,8 @@ class Packer:
         return pack
 
 
+Cut = Callable[[int, int], bytes | memoryview]
+"""Gives a pack's bytes from a start to an end."""
 Use = tuple[bytes, int, Extent]
 """A file, an offset in it, and the piece that goes there."""
 
@@ -160,6 +160,7 @@ class Unpacker:
         around = sorted(paths | {split(path)[0] for path in paths})
         self._items = {path: item for path in around if (item := find(stack, path))}
         self._links: list[bytes] = []
+        self._finished: set[bytes] = set()
         with Cursor(top, writes=True) as cursor:
             for path in sorted(paths):
                 self._make(cursor, path, tree.stamps.get(path), bool(tree.stamps))
@@ -173,7 +174,9 @@ class Unpacker:
         if item is None:
             return
         folder, name = cursor.at(path)
-        if stat.S_ISDIR(item.mode):
+        if stat.S_ISDIR(item.mode) and path == TOP:
+            make_top_folder(folder, name, 0o700)
+        elif stat.S_ISDIR(item.mode):
             os.mkdir(name, 0o700, dir_fd=folder)
         elif item.twin not in (b"", path) and find(self._stack, item.twin) == item:
             self._links.append(path)
@@ -196,15 +199,23 @@ class Unpacker:
             self.uses.setdefault(pack, []).append((path, offset, place))
             offset += place.size
 
-    def fill(self, pack: str | int, blob: bytes = b"") -> None:
-        whole = self._stack[pack].manifest.data if isinstance(pack, int) else decompress(blob)
+    def fill(self, pack: str | int, cut: Cut | None = None) -> None:
+        """A plain file of one piece is finished at once, which saves opening it again."""
+        inline = self._stack[pack].manifest.data if isinstance(pack, int) else b""
         with Cursor(self._top, writes=True) as cursor:
             for path, offset, place in self.uses[pack]:
-                data = memoryview(whole)[place.start : place.start + place.size]
-                with _closing(_create(*cursor.at(path))) as file:
+                file, item = _create(*cursor.at(path)), self._items[path]
+                try:
+                    start, end = place.start, place.start + place.size
+                    data = cut(start, end) if cut else inline[start:end]
                     while data:
                         written = os.pwrite(file, data, offset)
                         data, offset = data[written:], offset + written
+                    if item.size == place.size and not (item.attributes or item.twin):
+                        _set_times_and_mode(file, item)
+                        self._finished.add(path)
+                finally:
+                    os.close(file)
 
     def finish(self) -> None:
         """Modes and times come last, and a folder's after those of all that it holds."""
@@ -214,11 +225,15 @@ class Unpacker:
                 os.link(old, new, src_dir_fd=source, dst_dir_fd=folder, follow_symlinks=False)
         with Cursor(self._top) as cursor:
             for path, item in reversed(self._items.items()):
-                if not stat.S_ISLNK(item.mode):
+                if not (path in self._finished or stat.S_ISLNK(item.mode)):
                     with _closing(open_in(*cursor.at(path), FILE)) as opened:
                         set_attributes(opened, item.attributes)
-                        os.utime(opened, ns=(item.mtime_ns,) * 2)
-                        os.fchmod(opened, stat.S_IMODE(item.mode))
+                        _set_times_and_mode(opened, item)
+
+
+def _set_times_and_mode(file: int, item: Item) -> None:
+    os.utime(file, ns=(item.mtime_ns,) * 2)
+    os.fchmod(file, stat.S_IMODE(item.mode))
 
 
 def _create(folder: int, name: bytes) -> int:

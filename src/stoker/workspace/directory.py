@@ -16,7 +16,8 @@ from collections.abc import (
     Generator,
     Iterable,
 )
-from contextlib import asynccontextmanager, closing, nullcontext
+from contextlib import ExitStack, asynccontextmanager, closing, nullcontext, suppress
+from functools import partial
 from itertools import chain
 from math import inf
 from typing import Any, NamedTuple, Protocol, TypeVar
@@ -31,19 +32,23 @@ from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.keeping import Directory
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workspace import layers
-from stoker.workspace.copying import Packer, Unpacker, differing
+from stoker.workspace.copying import Cut, Packer, Unpacker, differing
+from stoker.workspace.disk import make_top_folder
 from stoker.workspace.excluding import Exclusion
 from stoker.workspace.folders import OwnedFolder
 from stoker.workspace.layers import ITEM_BYTES, TOP, Layer, compress, cost_of, find, layers_to_keep
+from stoker.workspace.packs import Pack, compress_pack
 from stoker.workspace.scanning import ScannedTree
+from stoker.workspace.unpacking import HelpedUnpacker, Order, SharedPack, Unpacking, in_memory
 from stoker.workspace.watching import mapped_inodes, open_inodes
 
 T = TypeVar("T")
 
 PACKS_AT_ONCE = 3
 MANY_PATHS = 500
-"""Directories that put back more take turns. Threads that each make many short system calls pass
-the interpreter's lock about at each, and end later than if they had gone one by one."""
+"""A new directory with more is made by a helping process, and others that put back more take turns.
+Threads that each make many short system calls pass the interpreter's lock about at each, and end
+later than if they had gone one by one."""
 DEAD_FACTOR = 1.25
 """A save that has no room replaces all the layers, if they would hold this many times its files."""
 ROUNDS_MAX = 3
@@ -95,10 +100,12 @@ class DurableDirectory:
         offload: RunInThread,
         rules: int = LOOP_RULES,
         lineage: str = "",
-        bulk_turn: asyncio.Lock | None = None,
+        unpacking: Unpacking | None = None,
     ) -> None:
-        """The directories of one process share their `bulk_turn`."""
-        self._bulk_turn = bulk_turn or asyncio.Lock()
+        """The directories of one process share their `unpacking`."""
+        self._unpacking, self._rules = unpacking or Unpacking(), rules
+        self.kind = tuple(options.exclude), options.max_bytes, rules
+        """A directory can take the place of another only if this is the same."""
         self.path = os.path.join(path, TOP.decode())
         self._shard = shard
         """No name that is stored has it, since a restore of the cluster may change it."""
@@ -118,6 +125,11 @@ class DurableDirectory:
     def is_in_place(self) -> bool:
         return self._folder is not None and self._folder.is_in_place
 
+    @property
+    def layers(self) -> list[Layer]:
+        """Those that its files were last known to come from. Empty if it is not sound."""
+        return (self._saved or self._stack) if self._sound else []
+
     def resume(self, root: str) -> bool:
         """Take the files as they are, and save their changes against this manifest.
         False if they are not known to come from it."""
@@ -131,6 +143,8 @@ class DurableDirectory:
         both a restore and a rollback. All the object's programs must be dead."""
         if not self.resume(root) or not root:
             await self._begin_afresh(root)
+            if self._unpacking.has_helpers and len(self._dirty) > MANY_PATHS:
+                return await self._unpack_with_help()
         self._sound = False
         try:
             unpacker = await self._put_back(self._clear)
@@ -138,13 +152,46 @@ class DurableDirectory:
             await self._begin_afresh(root)
             unpacker = await self._put_back(self._clear)
         if unpacker:
-            await self._fill(unpacker)
+            await self._fill(unpacker.uses, self._pack, partial(self._put_back, unpacker.fill))
             await self._put_back(self._finish, unpacker)
         self._sound = True
 
+    async def _unpack_with_help(self) -> None:
+        order = Order([it.manifest for it in self._stack], self._options.exclude, self._rules)
+        with ExitStack() as links:
+
+            def begin() -> HelpedUnpacker:
+                link = links.enter_context(self._unpacking.connect())
+                return HelpedUnpacker(link, self._top, self._tree, order)
+
+            unpacker = await self._offload(begin)
+            await self._fill(
+                unpacker.uses, self._shared_pack, partial(self._offload, unpacker.fill)
+            )
+            await self._offload(unpacker.finish)
+        self._note_excluded()
+        self._sound = True
+
+    async def move_to(self, path: str) -> None:
+        """Raises `OSError`. All the programs that have used it must be dead."""
+        assert self._folder is not None
+        await self._offload(self._folder.move_to, path)
+        self.path = os.path.join(path, TOP.decode())
+
+    async def switch_to(self, stack: list[Layer]) -> None:
+        """Make the files of an object that has ended into a new one's, with nothing left over."""
+        if self.resume(_root(self.layers)):
+            self._rebase_on(stack)
+            self._sound = False
+            with suppress(TooLarge):
+                await self._offload(self._scan)
+                await self._offload(self._tree.remove_excluded)
+                self._sound = True
+        await self.prepare(_root(stack))
+
     async def _put_back(self, work: Callable[..., T], /, *args: Any) -> T:
         """One part of `prepare`. No turn is held while the blob store is awaited."""
-        async with self._bulk_turn if len(self._dirty) > MANY_PATHS else nullcontext():
+        async with self._unpacking.bulk_turn if len(self._dirty) > MANY_PATHS else nullcontext():
             return await self._offload(work, *args)
 
     async def rewind(self, old_root: str, root: str) -> None:
@@ -155,7 +202,10 @@ class DurableDirectory:
 
     async def rebase(self, root: str) -> None:
         """After `prepare`: keep the files, but save their changes against this other manifest."""
-        stacks = self._stack, await self._load(root)
+        self._rebase_on(await self.load(root))
+
+    def _rebase_on(self, new: list[Layer]) -> None:
+        stacks = self._stack, new
         common = set.intersection(*({layer.name for layer in stack} for stack in stacks))
         for layer in chain(*stacks):
             if layer.name not in common:
@@ -209,13 +259,15 @@ class DurableDirectory:
                 return await self.has_room(Need(more, landed, replaced), admits)
 
             try:
-                await self._put_all(prefix, self._packs(packer, paths), written, has_room)
+                await self._put_all(
+                    prefix, self._packs(packer, paths), written, compress_pack, has_room
+                )
                 # Saves that asked at the same moment may have been promised the same room.
                 if written and not await has_room(0, self._size_of(written)):
                     raise BlobsFull("other saves have taken the room")
                 packer.manifest.packs = written[:]
                 manifest = (stored.encode(it) for it in [packer.manifest])
-                await self._put_all(prefix, manifest, written)
+                await self._put_all(prefix, manifest, written, compress)
             except BlobsFull:
                 names = [f"{self._shard}/{name}" for name in written if name]
                 await with_retries(lambda: self._blobs.delete(names), inf)
@@ -235,7 +287,7 @@ class DurableDirectory:
 
     async def _begin_afresh(self, root: str) -> None:
         await self.remove()
-        self._stack = await self._load(root)
+        self._stack = await self.load(root)
         await self._offload(self._make_folder)
 
     # The blob store. An outage only delays a call, as one of the ledger does.
@@ -250,7 +302,7 @@ class DurableDirectory:
         names = [f"{self._shard}/{name}" for name in names]
         return await with_retries(lambda: self._blobs.get(names), inf, unless=BlobMissing)
 
-    async def _load(self, root: str) -> list[Layer]:
+    async def load(self, root: str) -> list[Layer]:
         if not root:
             return []
         known = {layer.name: layer for layer in self._stack}
@@ -264,16 +316,36 @@ class DurableDirectory:
         (top,) = await read([root])
         return [*await read(top.manifest.below), top]
 
-    async def _fill(self, unpacker: Unpacker) -> None:
+    async def _pack(self, name: str) -> Cut:
+        return Pack(*await self._get([name])).cut
+
+    async def _shared_pack(self, name: str) -> SharedPack:
+        """Forks that are made together fetch and decompress each pack once."""
+        pack = self._unpacking.packs.setdefault(name, SharedPack())
+
+        def store(blob: bytes) -> None:
+            pack.descriptor = in_memory(Pack(blob).frames())
+
+        async with pack.loading:
+            if pack.descriptor < 0:
+                await self._offload(store, *await self._get([name]))
+        return pack
+
+    async def _fill(
+        self,
+        packs: Iterable[str | int],
+        fetch: Callable[[str], Awaitable[object]],
+        write: Callable[..., Awaitable[None]],
+    ) -> None:
         turn = asyncio.Lock()
 
         async def fill(pack: str | int) -> None:
-            blob = await self._get([pack]) if isinstance(pack, str) else []
+            data = [await fetch(pack)] if isinstance(pack, str) else []
             async with turn:
-                await self._put_back(unpacker.fill, pack, *blob)
+                await write(pack, *data)
 
         async with _pipeline() as start:
-            for pack in unpacker.uses:
+            for pack in packs:
                 await start(fill(pack))
 
     async def _put_all(
@@ -281,6 +353,7 @@ class DurableDirectory:
         prefix: str,
         packs: Generator[bytes, None, None],
         names: list[str],
+        compressed: Callable[[bytes], bytes],
         has_room: Callable[[int, int], Awaitable[bool]] | None = None,
     ) -> None:
         """`has_room` gets the bytes that are still to land, and those that have."""
@@ -302,7 +375,7 @@ class DurableDirectory:
                 sent[asyncio.current_task()] = size
 
         async def put(number: int, pack: bytes) -> None:
-            blob = await self._offload(compress, pack)
+            blob = await self._offload(compressed, pack)
             name = name_blob(self._shard, f"{prefix}{number:x}", blob)
             names[number] = name.partition("/")[2]
             await take_room(len(blob))
@@ -326,7 +399,7 @@ class DurableDirectory:
             raise
         self._folder, self._top = folder, folder.descriptor
         if not self._stack:
-            os.mkdir(TOP, dir_fd=self._top)
+            make_top_folder(self._top, TOP)
 
     def remove_now(self) -> None:
         self._sound, self._stack, self._saved = False, [], []
@@ -359,7 +432,10 @@ class DurableDirectory:
     def _finish(self, unpacker: Unpacker) -> None:
         unpacker.finish()
         self._tree.scan()
-        # A deploy may have excluded some of what was saved. The next save drops that.
+        self._note_excluded()
+
+    def _note_excluded(self) -> None:
+        """A deploy may have excluded some of what was saved. The next save drops that."""
         self._dirty = {it for it in self._dirty - self._tree.stamps.keys() if find(self._stack, it)}
 
     def _plan(self, pids: Programs, whole: bool) -> tuple[list[Layer], set[bytes]] | None:

@@ -5,8 +5,10 @@ may swap any part of a path at any moment, so each part is opened from the one a
 """
 
 import errno
+import fcntl
 import os
 import stat
+import sys
 from contextlib import suppress
 from typing import Self
 
@@ -14,6 +16,7 @@ FOLDER = os.O_RDONLY | os.O_DIRECTORY
 FILE = os.O_RDONLY | os.O_NONBLOCK | os.O_NOCTTY
 """It may have become a pipe."""
 _REPLACED = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENXIO)
+_GET_FLAGS, _SET_FLAGS, _TOP_OF_TREES = 0x80086601, 0x40086602, 0x20000
 
 
 class PathChanged(FileNotFoundError):
@@ -28,6 +31,18 @@ def split(path: bytes) -> tuple[bytes, bytes]:
 def _chmod(parent: int, name: bytes, mode: int) -> None:
     with suppress(NotImplementedError, ValueError):  # It has become a link.
         os.chmod(name, stat.S_IMODE(mode), dir_fd=parent, follow_symlinks=False)
+
+
+def make_top_folder(parent: int, name: bytes, mode: int = 0o777) -> None:
+    """Have ext4 put it in a fresh part of the disk, which it chooses by the first name. Without a
+    journal, each new file there would otherwise pass over all the inodes that were freed lately."""
+    with suppress(OSError):
+        flags = int.from_bytes(fcntl.ioctl(parent, _GET_FLAGS, bytes(8))[:4], sys.byteorder)
+        fcntl.ioctl(
+            parent, _SET_FLAGS, (flags | _TOP_OF_TREES).to_bytes(4, sys.byteorder) + bytes(4)
+        )
+    os.mkdir(first := os.urandom(8).hex(), mode, dir_fd=parent)
+    os.rename(first, name, src_dir_fd=parent, dst_dir_fd=parent)
 
 
 def open_in(parent: int, name: bytes, flags: int) -> int:

@@ -30,13 +30,10 @@ class OwnedFolder:
         """Makes it, empty. What was there is set aside for a sweep: that may be the folder of a
         paused sandbox on this machine, whose programs have died with its lease. But a cluster of
         another lineage, such as a restored copy, holds its own lease, and must be waited for."""
-        self.path, base = path, os.path.dirname(path)
-        os.makedirs(base, exist_ok=True)
+        self.path, self._lineage = path, lineage
+        os.makedirs(os.path.dirname(path), exist_ok=True)
         while True:
-            if _lineage_using(path) not in (None, lineage):
-                raise OSError(errno.EBUSY, "Another copy of this cluster is using it", path)
-            with suppress(FileNotFoundError):
-                os.rename(path, path_for(base))
+            self._clear_the_way(path)
             with suppress(FileExistsError, FileNotFoundError, BlockingIOError):
                 os.mkdir(path, 0o700)
                 with _locked(path) as self.descriptor:  # A sweep may have been first.
@@ -45,6 +42,19 @@ class OwnedFolder:
                             os.symlink(lineage, _LINEAGE, dir_fd=self.descriptor)
                         self.descriptor = os.dup(self.descriptor)
                         return
+
+    def _clear_the_way(self, path: str) -> None:
+        if _lineage_using(path) not in (None, self._lineage):
+            raise OSError(errno.EBUSY, "Another copy of this cluster is using it", path)
+        with suppress(FileNotFoundError):
+            os.rename(path, path_for(os.path.dirname(path)))
+
+    def move_to(self, path: str) -> None:
+        if not self.is_in_place:
+            raise OSError(errno.EBUSY, "Something else has taken its place", self.path)
+        self._clear_the_way(path)
+        os.rename(self.path, path)
+        self.path = path
 
     @property
     def is_in_place(self) -> bool:

@@ -55,7 +55,7 @@ class Extent(Struct, array_like=True, frozen=True, gc=False):
 
 
 class Manifest(Struct, array_like=True, gc=False):
-    stored_format: ClassVar[int] = 5
+    stored_format: ClassVar[int] = 6
     below: list[str]
     """The manifests of the other layers, lowest first."""
     items: dict[bytes, Item | None] = {}

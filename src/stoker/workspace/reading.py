@@ -14,7 +14,6 @@ from itertools import islice
 from typing import Any, Literal, TypeVar
 from weakref import WeakValueDictionary
 
-import zstandard
 from xxhash import xxh3_128_hexdigest
 
 from stoker.blobs.interface import Blobs
@@ -22,13 +21,14 @@ from stoker.errors import BadRequest, NotFound
 from stoker.limits import MIB
 from stoker.protocol.files import LISTED_PATHS_MAX, FilePart, PathInfo, PathPage
 from stoker.workspace.layers import TOP, Item, Layer, find, place_of
+from stoker.workspace.packs import Pack
 
 T = TypeVar("T")
 
 CACHE_BYTES, CACHE_S = 128 * MIB, 60.0
 _PATH_BYTES = 400
 """About the memory that one path of a decoded manifest takes."""
-_SLICE_BYTES, _SLICE_PATHS = MIB, 20_000
+_SLICE_PATHS = 20_000
 _KINDS: dict[int, Literal["file", "folder", "link", "pipe"]] = {
     stat.S_IFREG: "file", stat.S_IFDIR: "folder", stat.S_IFLNK: "link", stat.S_IFIFO: "pipe",
 }  # fmt: skip
@@ -44,19 +44,6 @@ def stored_path(path: str) -> bytes:
         return b"/".join([TOP, *map(str.encode, parts)])
     except UnicodeError:
         raise BadRequest("a path must be valid Unicode") from None
-
-
-class _Pack:
-    """It is decompressed only as far as it has been read."""
-
-    def __init__(self, blob: bytes) -> None:
-        self._reader, self._data = zstandard.ZstdDecompressor().stream_reader(blob), bytearray()
-
-    async def cut(self, start: int, end: int) -> bytes:
-        while len(self._data) < end and (more := self._reader.read(_SLICE_BYTES)):
-            self._data += more
-            await asyncio.sleep(0)
-        return bytes(self._data[start:end])
 
 
 class StoredFiles:
@@ -91,7 +78,7 @@ class StoredFiles:
                 span, manifest = (place.start + first, place.start + end), stack[height].manifest
                 if place.pack < len(manifest.packs):
                     pack = await self._pack(shard, manifest.packs[place.pack])
-                    parts.append(await pack.cut(*span))
+                    parts.append(pack.cut(*span))
                 else:
                     parts.append(manifest.data[slice(*span)])
             start += place.size
@@ -132,10 +119,10 @@ class StoredFiles:
 
         return await self._cached(name, load)
 
-    async def _pack(self, shard: int, name: str) -> _Pack:
-        async def load() -> tuple[_Pack, int]:
+    async def _pack(self, shard: int, name: str) -> Pack:
+        async def load() -> tuple[Pack, int]:
             (blob,) = await self._blobs.get([f"{shard}/{name}"])
-            return _Pack(blob), len(blob) + zstandard.frame_content_size(blob)
+            return (pack := Pack(blob)), len(blob) + pack.size_at_most
 
         return await self._cached(name, load)
 

@@ -24,7 +24,7 @@ TIME_NS_MIN, TIME_NS_MAX = -(2**63), 2**64 - 1
 _SAVED = (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK, stat.S_IFIFO)
 
 
-class FileStamp(Struct, frozen=True, gc=False):
+class FileStamp(Struct, array_like=True, frozen=True, gc=False):
     mode: int
     size: int
     mtime_ns: int
@@ -35,6 +35,18 @@ class FileStamp(Struct, frozen=True, gc=False):
 
     def is_recent(self, now_ns: int) -> bool:
         return self.ctime_ns > now_ns - (TICK_NS if self.ctime_ns % 10**9 else COARSE_TICK_NS)
+
+
+class Survey(Struct, array_like=True):
+    """All that a tree knows after its first scan, to pass to another process."""
+
+    stamps: dict[bytes, FileStamp]
+    size: int
+    twins: dict[bytes, bytes]
+    unsure: set[bytes]
+    children: dict[bytes, set[bytes]]
+    linked: dict[bytes, int]
+    watched: dict[int, bytes] | None
 
 
 def _stamp(folder: int, name: bytes) -> FileStamp | None:
@@ -92,6 +104,25 @@ class ScannedTree:
             if (stamp := self.stamps.get(path)) and stamp.size and stamp.is_recent(now_ns):
                 self.unsure.add(path)
         return changed
+
+    def survey(self) -> Survey:
+        known = self.stamps, self.size, self.twins, self.unsure, self._children, self._linked
+        return Survey(*known, self.watcher.paths())
+
+    def adopt(self, survey: Survey) -> None:
+        """In place of a first scan, of files that have just been unpacked."""
+        self.stamps, self.size, self.twins = survey.stamps, survey.size, survey.twins
+        self.unsure, self._children, self._linked = survey.unsure, survey.children, survey.linked
+        self.unproven = [] if self._trusts_times else list(self.stamps)
+        self.watcher.adopt(survey.watched)
+
+    def remove_excluded(self) -> None:
+        """Call it just after a scan, while no program runs in the tree."""
+        with Cursor(self._top, writes=True) as cursor:
+            for folder, known in sorted(self._children.items()):
+                for name in names_in(cursor.enter(folder)) if folder else ():
+                    if (path := folder + b"/" + name) not in known:
+                        cursor.remove(path)
 
     def paths_of(self, inodes: Collection[int]) -> list[bytes]:
         return [path for path, it in self.stamps.items() if it.inode in inodes] if inodes else []

@@ -4,12 +4,11 @@ import asyncio
 import stat
 from collections.abc import Callable, Sequence
 
-import zstandard
-
 from stoker.errors import BadRequest, Conflict
 from stoker.protocol import stored
 from stoker.workspace import layers
 from stoker.workspace.layers import TOP, Extent, Item, Layer, Manifest, compress, digest_of, find
+from stoker.workspace.packs import FRAME_BYTES, frames_of, join_frames
 
 NAME_BYTES_MAX, PATH_BYTES_MAX = 255, 1024
 """A sandbox must be able to make the file."""
@@ -32,18 +31,18 @@ async def pack_part(
     manifest, mtime_ns, blobs = Manifest([it.name for it in below]), int(at * 1e9), {}
     for depth in () if offset else range(1, len(parts)):
         manifest.items[b"/".join(parts[:depth])] = Item(stat.S_IFDIR | 0o755, mtime_ns)
-    digests, packed = [so_far.content], []
-    is_inline = len(data) <= layers.INLINE_BYTES_MAX
-    packer = zstandard.ZstdCompressor(1).compressobj(len(data))
+    digests, frames = [so_far.content], list[bytes]()
     for start in range(0, len(data), layers.PIECE_BYTES):
         digests.append(digest_of(piece := data[start : start + layers.PIECE_BYTES]))
         manifest.pieces[digests[-1]] = Extent(0, start, len(piece))
-        packed.append(b"" if is_inline else packer.compress(piece))
         await asyncio.sleep(0)
-    if is_inline:
+    if len(data) <= layers.INLINE_BYTES_MAX:
         manifest.data = data
     else:
-        pack = b"".join([*packed, packer.flush()])
+        for start in range(0, len(data), FRAME_BYTES):
+            frames += frames_of(data[start : start + FRAME_BYTES])
+            await asyncio.sleep(0)
+        pack = join_frames(frames)
         blobs[pack_name := name(pack)] = pack
         manifest.packs = [pack_name.partition("/")[2]]
     size = offset + len(data)

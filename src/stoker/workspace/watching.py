@@ -10,8 +10,8 @@ import stat
 import struct
 import termios
 import threading
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
@@ -70,6 +70,30 @@ class Watcher:
                 if has_failed or len(self._paths) > _most("watches"):
                     self.close()
 
+    @contextmanager
+    def lent(self, files: int) -> Iterator[list[int]]:
+        """For a tree's first scan, in another process: the descriptor to add watches to, if any."""
+        with _lock:
+            self.take(files)
+            events = [os.dup(self._events)] if self in _open else []
+        try:
+            yield events
+        finally:
+            for descriptor in events:
+                os.close(descriptor)
+
+    def paths(self) -> dict[int, bytes] | None:
+        """By watch. None if some path has none."""
+        return self._paths if self in _open else None
+
+    def adopt(self, paths: dict[int, bytes] | None) -> None:
+        """Those of the watcher that it was `lent` to."""
+        with _lock:
+            if paths is None:
+                self.close()
+            elif self in _open:
+                self._paths = paths
+
     def close(self) -> None:
         with _lock:
             if self in _open:
@@ -104,6 +128,18 @@ class Watcher:
                 names = news.setdefault(folder, {})
                 names[name] = names.get(name, False) or bool(mask & _NEW)
         return news
+
+
+class BorrowedWatcher(Watcher):
+    """It adds watches for another process, which reads their events."""
+
+    def __init__(self, events: int = -1) -> None:
+        super().__init__()
+        self._events = events
+
+    def take(self, files: int) -> None:
+        if self._events >= 0:
+            _open[self] = None
 
 
 def mapped_inodes(pids: Iterable[int]) -> set[int]:
