@@ -96,7 +96,7 @@ async def main(count="1000", shape="3000:200", folder=None):
 
             cold = []
             for _ in range(COLD_READS):
-                cluster.kill(*(node.name for node in config.nodes if node.role == "host"))
+                cluster.kill(next(node.name for node in config.nodes if node.role == "host"))
                 cluster.start()
                 await cluster.wait_ready()
                 await asyncio.sleep(2)
