@@ -17,6 +17,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -52,7 +53,8 @@ def arguments(run: str, seed: int, trace: str) -> list[str]:
     return flags
 
 
-def play(run: str, seed: int, trace: str, limit_s: float | None) -> str:
+def play(run: str, seed: int, trace: str, ends_s: float) -> str:
+    limit_s = max(ends_s - time.monotonic(), 0.1)
     with tempfile.TemporaryDirectory() as out:
         command = [Path(sys.executable).parent / "stoker", "bench", "--out", out]
         try:
@@ -79,12 +81,13 @@ def main() -> None:
     parser.add_argument("runs", nargs="+")
     parser.add_argument("--seed", type=int, action="append")
     parser.add_argument("--trace", default="traces/public.jsonl")
-    parser.add_argument("--limit", type=float, help="the most seconds for one run")
+    parser.add_argument("--limit", type=float, default=86_400, help="seconds for all the runs")
     asked = parser.parse_args()
     jobs = [(run, seed) for run in asked.runs for seed in asked.seed or [1]]
     trace = str(Path(asked.trace).resolve())
+    ends_s = time.monotonic() + asked.limit
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        lines = list(pool.map(lambda job: play(*job, trace, asked.limit), jobs))
+        lines = list(pool.map(lambda job: play(*job, trace, ends_s), jobs))
     print("slowdown p99, p50, short steps, with pauses, steps/s, longest stall, turns/h")
     for n, run in enumerate(asked.runs):
         count = len(asked.seed or [1])
