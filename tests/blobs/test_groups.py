@@ -97,3 +97,15 @@ async def test_two_members_that_have_restarted_do_not_copy_each_others_garbage()
     await asyncio.sleep(5)
     assert (await store.members())[second.name].caught_up
     assert set(second.store.names()) == set(kept)
+
+
+@simulated
+async def test_a_member_whose_disk_is_slow_queues_a_bounded_amount(monkeypatch):
+    monkeypatch.setattr("stoker.blobs.server._BACKLOG_BYTES_MAX", 1000)
+    rig, answers = Rig(), []
+    (member := rig.members[0]).slow_s = 10_000
+    for _ in range(300):
+        answers.append(asyncio.create_task(member.server.answer(PutBlob(blobs=rig.blob()))))
+        await asyncio.sleep(0.1)
+    assert 45 < sum(not each.done() for each in answers) < 55
+    assert {each.result().error for each in answers[60:]} == {"its disk is too slow"}

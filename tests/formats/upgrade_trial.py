@@ -210,7 +210,7 @@ async def upgrade(cluster, load, options):
     old = options.old
     await asyncio.sleep(options.load_s)
     await cluster.command(old, "backup", "cluster.toml", "before.backup")
-    assert (found := (await cluster.foresee())[1]) == {"withdrawn": options.sessions}, found
+    assert (found := (await cluster.foresee())[1]) == +Counter(withdrawn=options.withdrawn), found
     await cluster.stop(NODES, options.kill)
     print("turns on the old release:", dict(load.turns))
     await cluster.command(old, "backup", "cluster.toml", "before.backup")
@@ -256,7 +256,9 @@ async def main(options):
             load = Load(cluster, client, http)
             async with asyncio.TaskGroup() as tasks:
                 for agent in EXPECTED:
-                    for number in range(options.sessions):
+                    for number in range(
+                        options.withdrawn if agent == "withdrawn" else options.sessions
+                    ):
                         tasks.create_task(load.user(agent, number))
                 doubts = await upgrade(cluster, load, options)
             print("turns in all, each of them right:", dict(load.turns))
@@ -278,5 +280,11 @@ if __name__ == "__main__":
         "--ledgers", type=int, default=1, choices=(1, 2), help="Each becomes a cell."
     )
     parser.add_argument("--sessions", type=int, default=10, help="Of each kind.")
+    parser.add_argument(
+        "--withdrawn",
+        type=int,
+        default=0,
+        help="Sessions that keep state in a global, which formats before 5 let them.",
+    )
     parser.add_argument("--load-s", type=float, default=70, help="Before the upgrade.")
     asyncio.run(main(parser.parse_args()))

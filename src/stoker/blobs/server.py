@@ -54,6 +54,8 @@ _SCRUB_BLOBS_PER_S = 200
 _SLOW_WRITE_S, _SLOW_BYTES_PER_S = 0.05, 50e6
 """While live writes take longer than this, copies to another member rest as long as they read."""
 _RECENT_S = _REST_S_MAX = 1.0
+_OVERDUE_S, _BACKLOG_BYTES_MAX = 5.0, 128 << 20
+"""It takes no write while one has waited this long, and this much waits with it."""
 
 
 class Offload(Protocol):
@@ -91,6 +93,9 @@ class BlobServer:
         self._deleting = asyncio.Lock()
         """Deletions only change memory, so a second thread would only take time from writes."""
         self._slow_until = 0.0
+        self._puts: dict[object, float] = {}
+        """When each write that is under way came, oldest first."""
+        self._put_bytes = 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -111,10 +116,7 @@ class BlobServer:
         store, offload = self._store, self._offload
         match request:
             case PutBlob():
-                due = self._clock() + _SLOW_WRITE_S + bytes_moved(request) / _SLOW_BYTES_PER_S
-                await self._groups.write(request.blobs, request.use_reserve)
-                if self._clock() > due:
-                    self._slow_until = self._clock() + _RECENT_S
+                await self._put(request)
             case Get():
                 if bytes_moved(request) > BLOB_BYTES_MAX:
                     raise ValueError(f"a read is limited to {BLOB_BYTES_MAX} bytes")
@@ -151,6 +153,23 @@ class BlobServer:
             case Relay():
                 return await self._relay(request)
         return BlobAnswer()
+
+    async def _put(self, request: PutBlob) -> None:
+        """Senders give up on a slow member and send more, so only the member can bound its queue.
+        It copies what it has refused from the others."""
+        now, size = self._clock(), bytes_moved(request)
+        is_overdue = now - next(iter(self._puts.values()), now) > _OVERDUE_S
+        if is_overdue and self._put_bytes > _BACKLOG_BYTES_MAX:
+            raise ValueError("its disk is too slow")
+        self._puts[key := object()] = now
+        self._put_bytes += size
+        try:
+            await self._groups.write(request.blobs, request.use_reserve)
+        finally:
+            del self._puts[key]
+            self._put_bytes -= size
+        if self._clock() > now + _SLOW_WRITE_S + size / _SLOW_BYTES_PER_S:
+            self._slow_until = self._clock() + _RECENT_S
 
     async def _relay(self, relay: Relay) -> BlobAnswer:
         if (peer := next((it for it in self._peers if it.name == relay.to), None)) is None:
