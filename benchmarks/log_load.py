@@ -429,7 +429,7 @@ async def main(args: argparse.Namespace) -> None:
                 )
 
 
-if __name__ == "__main__":
+def run() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -445,3 +445,7 @@ if __name__ == "__main__":
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     uvloop.run(main(parser.parse_args()))
+
+
+if __name__ == "__main__":
+    run()

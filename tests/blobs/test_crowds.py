@@ -11,6 +11,7 @@ from stoker.blobs.messages import BlobAnswer, Get
 from stoker.blobs.names import name_blob
 from stoker.blobs.quorum import QuorumBlobs
 from stoker.blobs.wire import RemoteMember, serve_connection
+from stoker.net.member_port import MemberPort
 
 NAME, LOST = name_blob(0, "kept", b"text"), name_blob(0, "lost", b"text")
 CROWD, CONNECTIONS = 500, 16
@@ -18,7 +19,9 @@ CROWD, CONNECTIONS = 500, 16
 
 class Member:
     def __init__(self, name, listener):
-        self.link = RemoteMember(name, f"127.0.0.1:{listener.getsockname()[1]}", None, bool)
+        self.link = RemoteMember(
+            MemberPort(name, f"127.0.0.1:{listener.getsockname()[1]}", None, bool)
+        )
         self.counts = Counter()
         self.awake = asyncio.Event()
         self.awake.set()

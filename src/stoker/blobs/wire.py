@@ -1,7 +1,6 @@
 """Requests and answers over TCP, one at a time on each connection.
 
-A client sends `MARK`, which tells the supervisor's port to hand the connection to its blob server.
-Then comes TLS, if the cluster has it, and the server's greeting: the peer addresses of its ledger.
+A connection begins as `net/member_port.py` says, with `MARK`.
 A message is a length, that much MessagePack, and then the bytes of the blobs that it names.
 """
 
@@ -22,8 +21,7 @@ from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.limiter import RequestLimiter
 from stoker.blobs.messages import BlobAnswer, BlobMessage, Link, PutBlob, Relay, Request, unwrapped
 from stoker.blobs.names import BLOB_BYTES_MAX, parse_name
-from stoker.config import split_address
-from stoker.net.names import HostName
+from stoker.net.member_port import MemberPort, accept
 
 M = TypeVar("M", bound=BlobMessage)
 
@@ -99,9 +97,8 @@ async def serve_connection(
     """Serve until the client leaves or sends nonsense. `MARK` has been read."""
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_PIECE_BYTES)
     with suppress(*_BROKEN):
-        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         protocol = asyncio.StreamReaderProtocol(reader)
-        transport, _ = await loop.connect_accepted_socket(lambda: protocol, accepted, ssl=tls)
+        transport = await accept(accepted, protocol, tls)
         connection = _BlobConnection(
             reader, asyncio.StreamWriter(transport, protocol, reader, loop)
         )
@@ -115,23 +112,10 @@ async def serve_connection(
 
 class RemoteMember:
     """Reads never wait behind writes, small calls behind large ones, or any behind those that it
-    relays to another member.
+    relays to another member."""
 
-    `belongs` says whether a greeting is that of this ledger.
-    """
-
-    def __init__(
-        self,
-        name: str,
-        address: str,
-        tls: Callable[[], ssl.SSLContext] | None,
-        belongs: Callable[[list[str]], bool],
-    ) -> None:
-        self.name = name
-        self._address = address
-        self._host = HostName(split_address(address)[0])
-        self._tls = tls
-        self._belongs = belongs
+    def __init__(self, port: MemberPort) -> None:
+        self.name, self._port = port.name, port
         self._idle: list[_BlobConnection] = []
         self._limiters: dict[tuple[bool, bool, str], RequestLimiter] = {}
 
@@ -152,7 +136,7 @@ class RemoteMember:
             return await self._exchange(await self._connect(), request, moved)
         except _BROKEN as error:
             cause = "its blob server is not running" if isinstance(error, EOFError) else error
-            raise BlobsUnavailable(f"{self.name} at {self._address}: {cause}") from None
+            raise BlobsUnavailable(self._port.describe(cause)) from None
 
     async def _exchange(
         self, connection: _BlobConnection, request: Request, moved: OnProgress
@@ -167,19 +151,17 @@ class RemoteMember:
         return answer
 
     async def _connect(self) -> _BlobConnection:
-        host, port = split_address(self._address)
-        reader, writer = await self._host.connect(
-            partial(asyncio.open_connection, port=port, limit=_PIECE_BYTES),
+        port = self._port
+        reader, writer = await port.host_name.connect(
+            partial(asyncio.open_connection, port=port.number, limit=_PIECE_BYTES),
             lambda it: it[1].close(),
         )
         connection = _BlobConnection(reader, writer)
         try:
             writer.write(MARK)
-            if self._tls:
-                await writer.start_tls(self._tls(), server_hostname=host)
-            peers = msgspec.msgpack.decode(await connection.receive_header(), type=list[str])
-            if not self._belongs(peers):
-                raise ValueError("it belongs to another cluster")
+            if port.tls:
+                await writer.start_tls(port.tls(), server_hostname=port.host)
+            port.check_greeting(await connection.receive_header())
         except BaseException:
             connection.close()
             raise

@@ -1,7 +1,6 @@
 """Requests and answers over TCP, many at a time on each connection.
 
-A client sends `MARK`, which tells the supervisor's port to hand the connection to its frame server.
-Then comes TLS, if the cluster has it, and the server's greeting: the peer addresses of its ledger.
+A connection begins as `net/member_port.py` says, with `MARK`.
 A message is a length, a number that pairs a request with its answer, and MessagePack.
 """
 
@@ -18,10 +17,9 @@ from typing import cast
 
 import msgspec
 
-from stoker.config import split_address
 from stoker.frames.messages import CopyFrames, FrameAnswer, FrameRequest, ReadPieces, Reply
 from stoker.limits import MIB
-from stoker.net.names import HostName
+from stoker.net.member_port import MemberPort, accept
 
 MARK = b"\xb2"
 """Neither TLS, HTTP nor a connection to a blob server begins with it."""
@@ -97,8 +95,7 @@ async def serve_connection(
 
     stream = _Stream(lambda serial, body: handle(_REQUEST.decode(body), partial(reply, serial)))
     with suppress(OSError):
-        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, accepted, ssl=tls)
+        await accept(accepted, stream, tls)
         try:
             reply(0, greeting)
             await stream.ended.wait()
@@ -109,7 +106,7 @@ async def serve_connection(
 class _Connection:
     """It takes requests while it is still connecting."""
 
-    def __init__(self, member: "RemoteFrames") -> None:
+    def __init__(self, member: MemberPort) -> None:
         self._loop = asyncio.get_running_loop()
         self.trouble = ""
         """Why it has ended, if it has."""
@@ -119,7 +116,7 @@ class _Connection:
         self.backlog_bytes = 0
         self._serials = count(1)
         self._unsent: list[bytes] = []
-        self._belongs = member.belongs
+        self._check_greeting = member.check_greeting
         self._stream = _Stream(self._on_message)
         self._is_connected = self._is_greeted = False
         self.task = asyncio.create_task(self._run(member))
@@ -139,9 +136,9 @@ class _Connection:
         while self.waiting:
             self.waiting.popitem()[1][0](FrameAnswer(cause))
 
-    async def _run(self, member: "RemoteFrames") -> None:
-        (host, port), stream, transport = split_address(member.address), self._stream, None
-        connect = partial(self._loop.create_connection, asyncio.Protocol, port=port)
+    async def _run(self, member: MemberPort) -> None:
+        stream, transport = self._stream, None
+        connect = partial(self._loop.create_connection, asyncio.Protocol, port=member.number)
         try:
             transport, _ = await member.host_name.connect(connect, lambda made: made[0].abort())
             transport.set_protocol(stream)
@@ -151,7 +148,7 @@ class _Connection:
             transport.write(MARK)
             if member.tls:
                 secured = self._loop.start_tls(
-                    transport, stream, member.tls(), server_hostname=host
+                    transport, stream, member.tls(), server_hostname=member.host
                 )
                 stream.transport = cast(asyncio.Transport, await secured)
             self._is_connected = True
@@ -162,7 +159,7 @@ class _Connection:
         finally:
             if transport:
                 transport.abort()
-        self.end(f"{member.name} at {member.address}: {stream.cause}")
+        self.end(member.describe(stream.cause))
 
     def _flush(self) -> None:
         """With TLS, the greeting may come just before the handshake is known to be over."""
@@ -174,8 +171,7 @@ class _Connection:
         if self.trouble:
             return
         if not self._is_greeted:
-            if not self._belongs(msgspec.msgpack.decode(body, type=list[str])):
-                raise ValueError("it belongs to another cluster")
+            self._check_greeting(body)
             self._is_greeted = True
             return self._flush()
         decoded = _ANSWER.decode(body)
@@ -187,20 +183,10 @@ class _Connection:
 
 
 class RemoteFrames:
-    """Reads have a connection of their own, so that no append's answer waits behind one.
+    """Reads have a connection of their own, so that no append's answer waits behind one."""
 
-    `belongs` says whether a greeting is that of this ledger.
-    """
-
-    def __init__(
-        self,
-        name: str,
-        address: str,
-        tls: Callable[[], ssl.SSLContext] | None,
-        belongs: Callable[[list[str]], bool],
-    ) -> None:
-        self.name, self.address, self.tls, self.belongs = name, address, tls, belongs
-        self.host_name = HostName(split_address(address)[0])
+    def __init__(self, port: MemberPort) -> None:
+        self.name, self._port = port.name, port
         self._connections: dict[bool, _Connection] = {}
 
     def send(self, request: FrameRequest, reply: Reply) -> None:
@@ -210,7 +196,7 @@ class RemoteFrames:
         if connection and connection.waiting and quiet_s > _SILENCE_S:
             connection.end(f"{self.name} has fallen silent")
         if connection is None or (connection.trouble and quiet_s > _RECONNECT_S):
-            connection = self._connections[is_read] = _Connection(self)
+            connection = self._connections[is_read] = _Connection(self._port)
         if connection.trouble or connection.backlog_bytes > BACKLOG_BYTES_MAX:
             reply(FrameAnswer(connection.trouble or f"{self.name} has fallen behind"))
         else:
