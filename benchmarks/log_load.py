@@ -8,6 +8,8 @@ At `--scale 1` they are a full cell's: 24 hosts and 4,096 shards, with 7,000 rec
 second, 40,000 rows, and the heartbeats, bindings, bills and trims that go with those. There are no
 blobs. A record's latency runs from the tick that should have sent it until it has committed.
 
+`--resting` adds the rows of so many resting sessions to a full cell.
+
 `--memory-gb` imitates a member's memory. What etcd has mapped beyond it is paged out once a second,
 and an etcd whose heap does not fit is killed.
 """
@@ -53,7 +55,7 @@ from stoker.host.storage.sources import NO_SOURCES
 from stoker.ledger.binary import find_etcd
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.frame_keys import sources_key
-from stoker.ledger.interface import Put, Range, Write
+from stoker.ledger.interface import TXN_OPS_MAX, Put, Range, Write
 from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
 from stoker.net.commit_tick import CommitTick
@@ -94,7 +96,10 @@ class Host:
         for log in self._logs:
             log.sources, log.on_items = NO_SOURCES, self._on_committed
             rows = [self._row(log, n) for n in range(ROWS_A_SHARD)]
-            await with_retries(partial(self._ledger.txn, [], rows))
+            resting = range(round(self._args.resting / (HOSTS * SHARDS_A_HOST)))
+            rows += (Put(row_key(log.shard, f"resting-{n:020d}"), TEXT[:300]) for n in resting)
+            for start in range(0, len(rows), TXN_OPS_MAX):
+                await with_retries(partial(self._ledger.txn, [], rows[start : start + TXN_OPS_MAX]))
 
     def _row(self, log: ShardLog, number: int) -> Put:
         return Put(row_key(log.shard, f"session-{number:020d}"), TEXT[:ROW_BYTES])
@@ -441,7 +446,7 @@ def run() -> None:
     parser.add_argument("--folder", help="Where the members keep their data.")
     defaults = {"scale": 1.0, "processes": 3, "tick": 0.01, "memory_gb": 2.0, "starved_cores": 0.1}
     defaults |= {"warm": 60.0, "steady": 60.0, "away": 40.0, "starved": 60.0, "patience": 60.0}
-    for name, default in (defaults | {"log_lines": 0}).items():
+    for name, default in (defaults | {"log_lines": 0, "resting": 0}).items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     uvloop.run(main(parser.parse_args()))

@@ -24,15 +24,16 @@ Keys under `log/` stay valid for ever. **A commit goes in a frame when it can, a
 
 1. **Opening.** A host draws a name that was never used, and sends one transaction, once: `open/HOST = LOG`, `tip/LOG = 0`. If no answer comes, it never uses that name. The answer's revision, with the ledger's founding mark, is the log's **birth**, which each frame carries.
 2. **One content.** A log's frame N is made once. If it cannot be committed, the host gives the log up and opens another.
-3. **Frame first, tip second.** The transaction that moves the tip from N-1 to N is sent only once a majority of the members has confirmed, within two seconds, that it has synced frame N. A member confirms only while its own etcd shows the founding of that birth. It is guarded by `tip/LOG == N-1` and `open/HOST == LOG`. Rows, heads and bindings ride in it, under their head guards.
+3. **Frame first, tip second.** The transaction that moves the tip from M to N is sent only once a majority of the members has confirmed each frame after M up to N, within two seconds of its sending. Up to four frames are under way, a shard is in only one of them, and a log has one such transaction at a time. A member confirms only while its own etcd shows the founding of that birth. It is guarded by `tip/LOG == M` and `open/HOST == LOG`. Rows, heads and bindings ride in it, under their head guards.
 4. **Joining.** A shard's first piece in a log, and its first after a trim that left it no span there, adds a span to its sources in that same transaction, guarded by the shard's head. Its later pieces need no guard of their own.
 5. **Closing.** Whoever changes a head that names another owner, or its own host after a failure, deletes `open/OWNER` in the same transaction. An owner that lets a shard go closes nothing, and gives that shard's span its `last`.
-6. **Fate.** A tip's transaction is sent again, unchanged, until etcd answers. If a guard failed, the host reads the tip. At N, it has landed. Otherwise the log is given up, and the round's commits go as keys, whose head guards tell which shards were lost.
+6. **Fate.** A tip's transaction is sent again, unchanged, until etcd answers. If a guard failed, the host reads the tip. At N, it has landed. Otherwise the log is given up, and the commits of all its rounds after the tip go as keys, whose head guards tell which shards were lost.
 7. **Reading.** An heir reads sources and tips after its take. It needs an answer for *every* frame number of every span, from any member that has that frame. If one is missing, that shard waits.
 8. **Trimming.** Only the shard's owner shortens its sources, in a transaction that is guarded by the head and advances it, after the rows that cover those records. The new spans are worked out as that commit is built, so they keep the pieces that came during the pass. It raises `trimmed` in the same write, and readers pass over keys and pieces up to that number.
 9. **Dropping.** A member drops a frame only if one snapshot of *its own* etcd shows that the frame is at or below its log's tip and in no span, or that the log has no tip although the snapshot is later than its birth, or of another founding. It goes by the snapshot before its last, and drops nothing while a backup has pinned it.
 10. **Forgetting.** Anyone may delete a tip that no span names, guarded by the value that the tip had in the snapshot that showed this.
 11. **Returning.** A member that had to copy the ledger votes only once it has copied every needed frame from each member that could, with its lost disk, have made a majority, by a listing from over two seconds after its start. No member ever says that a frame is absent. It only says which frames it has.
+12. **Copying to keys.** A shard that has not compacted for two minutes has its pieces written as keys, and then loses its spans, all under its head's guard. Its owner does that, even for a damaged shard, and any host does it for a sealed one. So a reader that has not taken the shard reads the sources before the keys.
 
 ### Why it is safe
 
@@ -40,9 +41,9 @@ Keys under `log/` stay valid for ever. **A commit goes in a frame when it can, a
 
 **A confirmed record is found.** It is confirmed only after its tip has moved, and so after a majority has synced it (3). From that same transaction on, a span names its frame (4), until a trim that follows its row (8). After a take, each span has a `last` or is in a closed log, so its end is final and covers all that was confirmed. A take does not touch the sources, so a second heir reads the first owner's spans and the first heir's. A gap cannot pass for an empty frame (7).
 
-**Nothing else is found.** Only frame `tip + 1` can be on a disk without having committed, and no span reaches it. A name has one content (2), so whichever member answers gives the same bytes, and a checksum guards them.
+**Nothing else is found.** Only frames above the tip can be on a disk without having committed, and no span reaches them. A name has one content (2), so whichever member answers gives the same bytes, and a checksum guards them.
 
-**A commit lands once.** Each guard of a tip's transaction compares a value that never comes back. So once one has failed with the tip still at N-1, no copy can land later, and the same commits may go as keys (6). If it had landed and the tip has been forgotten since, no span names it, so each shard with a piece in it has had a new owner, and its key's head guard fails. A commit that was ever sent as a key stays a key, since that copy may still land.
+**A commit lands once.** Each guard of a tip's transaction compares a value that never comes back. So once one has failed with the tip still at M, no copy can land later, and the same commits may go as keys (6). If it had landed and the tip has been forgotten since, no span names it, so each shard with a piece in it has had a new owner, and its key's head guard fails. A commit that was ever sent as a key stays a key, since that copy may still land.
 
 **The log is always a suffix.** Keys are deleted over several transactions, and spans in one. Without `trimmed`, a reader in between could see a session's `Opened` and miss its `Purged`.
 
