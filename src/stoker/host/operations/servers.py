@@ -302,7 +302,8 @@ class ServerAdmin:
         for name in sorted(own.keys() - in_use):
             if (server := membership.servers.get(name)) and server.removing:
                 unchanged = membership.settings_guard()  # It may have been added again just now.
-                await membership.change_settings({SERVER + name: None}, self._ctx.wall(), unchanged)
+                # With no time of its own, it cannot supersede an addition that is on its way.
+                await membership.change_settings({SERVER + name: None}, 0, unchanged)
         gone = (placed.keys() - wanted.keys()) | {n for n, it in own.items() if it.removing}
         for name in sorted(gone & membership.drained_by_hand):
             await membership.set_draining(name, False)  # or the name would come back drained
