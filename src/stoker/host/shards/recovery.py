@@ -156,6 +156,11 @@ class Replayer:
         while await self._stretch(work):
             pass
 
+    async def at_once_or_in_slices(self, work: Iterator[int]) -> None:
+        """Work of under one slice does not wait for its turn."""
+        if any(size >= SLICE_BYTES for size in accumulate(work)):
+            await self.in_slices(work)
+
     async def _stretch(self, work: Iterator[int]) -> bool:
         """False once there is no more."""
         async with self._turns:

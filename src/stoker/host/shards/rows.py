@@ -102,7 +102,7 @@ class RowReader:
                 part, taken = taken[:count], taken[count:]
                 async with self._room:
                     found = await while_owned(part, self._read_all)
-                    await self._replayer.in_slices(self._add_all(part, found, on_found))
+                    await self._replayer.at_once_or_in_slices(self._add_all(part, found, on_found))
                 count = max(ROWS_A_READ * len(part) // (sum(map(len, found.values())) + 1), 1)
                 for each in part:  # in one turn of the loop, which then counts the tenants' space
                     self._add(each, [], None, on_found)

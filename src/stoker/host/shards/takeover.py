@@ -170,7 +170,7 @@ class Takeovers:
         """Begin the shards' backlogs, with the sessions that their logs name or that are wanted."""
         logs = {each: list[Batch]() for each in taken if each.shard.owned}
         ids = {each: dict[str, None]() for each in logs}
-        await self.replayer.in_slices(self._unpack(logs, ids, found))
+        await self.replayer.at_once_or_in_slices(self._unpack(logs, ids, found))
         for each, its in ids.items():
             its |= dict.fromkeys(each.shard.backlog.take_wanted())
         rows = await look_up(ids)
