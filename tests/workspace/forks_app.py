@@ -51,6 +51,19 @@ async def lead(base: stoker.Checkpoint | None = None) -> None:
                 stoker.restart(base)
 
 
+@app.agent
+async def in_turns(carries: bool, repo: Repo | None = None) -> None:
+    command = await stoker.receive(str)
+    repo = repo or await Repo.kept("main")
+    running = repo.shell(command)
+    if await stoker.receive(str) == "stop":
+        running.cancel()
+    await asyncio.wait([running])
+    stoker.emit((await repo.run("ls")).text if running.cancelled() else "")
+    await stoker.receive(str)
+    stoker.restart(carries, repo if carries else None)
+
+
 @app.stateful(directory=True)
 class Own:
     def checkpoint(self) -> str:

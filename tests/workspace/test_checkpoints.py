@@ -4,6 +4,8 @@ import asyncio
 import os
 from pathlib import Path
 
+import pytest
+
 import stoker
 from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix
@@ -57,6 +59,40 @@ async def test_real_workspaces_fork_rewind_and_survive_the_loss_of_everything(tm
         assert await do("rewind") == first
         assert await do("drop") == [first, "NotFound"]
         assert "drop" in {future.kind for future in (await session.timeline()).turn.futures}
+
+
+async def test_a_name_gets_what_stopped_calls_and_background_jobs_have_written(tmp_path):
+    base = ClusterConfig(app=forks_app.__file__, data=f"{tmp_path}/data", directories=str(tmp_path))
+    config = plan(base, [[InstanceConfig(name="box", slots=4)]], hosts=1, globals=1, ledgers=0)
+
+    async def until_written(name):
+        while not [*tmp_path.glob(f"stoker-*/files/{name}")]:  # noqa: ASYNC110
+            await asyncio.sleep(0.02)
+
+    async def play(carries):
+        session, mark = await client.open("in_turns", {"carries": carries}), str(carries)
+        for words in "touch a", "", "", f"touch b{mark}; sleep 99":
+            await session.send(words)
+        await until_written(f"b{mark}")
+        await session.send("stop")
+        assert [(await session.next_event()).value for _ in range(2)] == ["", f"a\nb{mark}\n"]
+        go = tmp_path / f"go{mark}"
+        for words in "", f"(until test -e {go}; do sleep 0.02; done; touch c{mark}) &", "":
+            await session.send(words)
+        await session.next_event()
+        go.touch()
+        await until_written(f"c{mark}")
+        for words in "", f"touch d{mark}; sleep 99":
+            await session.send(words)
+        await until_written(f"d{mark}")
+        await session.cancel()
+        with pytest.raises(stoker.SessionFailed):
+            await session.result()
+        kept = [each.path for each in await session.files("main").list()]
+        assert kept == ["a", *(letter + mark for letter in "bcd")]
+
+    async with LocalCluster(config) as cluster, stoker.AsyncClient(cluster.urls) as client:
+        await asyncio.wait_for(asyncio.gather(play(False), play(True)), 120)
 
 
 def test_a_class_keeps_its_own_methods_of_those_names():

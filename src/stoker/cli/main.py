@@ -9,14 +9,14 @@ from typing import Any
 
 import click
 
-from stoker.cli import bench, cells, cluster, fleet, servers, sessions, tenants, upgrade
+from stoker.cli import bench, cells, cluster, files, fleet, servers, sessions, tenants, upgrade
 from stoker.cli.text import printable
 from stoker.errors import StokerError
 
 _SECTIONS = {
     "Clusters": [*cluster.COMMANDS, cells.cell, upgrade.upgrade, *fleet.COMMANDS, servers.server],
     "Tenants": tenants.COMMANDS,
-    "Sessions": sessions.COMMANDS,
+    "Sessions": [*sessions.COMMANDS, files.files],
     "Benchmarks": bench.COMMANDS,
 }
 

@@ -118,8 +118,7 @@ class Directories:
     def begin(self, job: SandboxJob) -> None:
         if (target := job.invoke.target) is None or not (keeping := self._runner.keeping(job)):
             return self._runner.begin(job)
-        # A rewind that does not count is undone, since no later call could go on from it.
-        job.keeps, root = keeping.failures and not target.files, manifest_in(target.state_version)
+        job.keeps, root = keeping.failures, manifest_in(target.state_version)
         if keeping.directory is None:
             return self._runner.begin(job)
         run = job.run

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from stoker.protocol.outcomes import OK, Result
 from stoker.protocol.steps import Invoke, Run
-from stoker.workflow.keeping import SAVE, Keeping
+from stoker.workflow.keeping import LAST_SAVE, SAVE, Keeping
 from stoker.workflow.objects.leftovers import Programs
 
 
@@ -58,6 +58,11 @@ class SandboxJob(Struct, eq=False, gc=False):
 
     @property
     def only_saves(self) -> bool:
+        return self.invoke.name.endswith((f".{SAVE}", f".{LAST_SAVE}"))
+
+    @property
+    def may_be_early(self) -> bool:
+        """The save of a failed call goes before calls that were made earlier."""
         return self.invoke.name.endswith(f".{SAVE}")
 
     def leaves_unsaved(self, result: Result) -> bool:

@@ -158,7 +158,9 @@ class SandboxState:
             held = session.objects[target.object]
             # What cannot be saved is undone, or it would fail every later call too.
             refused = job.only_saves and job.verdict is result and result.status is not OK
-            held.job, held.kept = None, job if job.keeps and job.intact and not refused else None
+            # So is a rewind that does not count, since no later call could go on from it.
+            stays = job.keeps and job.intact and not (refused or target.files)
+            held.job, held.kept = None, job if stays else None
             if job.verdict is result and result.status is OK:
                 held.version = f"{self._incarnation}.{job.number}{result.state_version}"
                 result.state_version = held.version
@@ -366,18 +368,18 @@ class SandboxState:
     def _admit(self, session: _Session, job: SandboxJob) -> None:
         target = _target(job)
         held = self._object(session, target.object)
-        latest = held.save_order if job.only_saves else held.order
-        was_followed = target.order == latest and job.only_saves != held.saved_last
+        latest = held.save_order if job.may_be_early else held.order
+        was_followed = target.order == latest and job.may_be_early != held.saved_last
         if target.order < max(held.order, latest) or was_followed:
             return self.settle(job, _superseded())
         for earlier in (held.job, held.next):
             if earlier:
                 self.settle(earlier, _superseded())
-        if job.only_saves:
+        if job.may_be_early:
             held.save_order = target.order
         else:
             held.order = target.order
-        held.saved_last, held.next = job.only_saves, job
+        held.saved_last, held.next = job.may_be_early, job
         self._advance(session, target.object, held)
 
     def _kill_fence(

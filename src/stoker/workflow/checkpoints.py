@@ -16,7 +16,7 @@ from stoker.errors import BadRequest
 from stoker.protocol.files import check_kept_name
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Call, CallKind
-from stoker.workflow.keeping import CHECKPOINT, REWIND, TAKE_UP
+from stoker.workflow.keeping import CHECKPOINT, LAST_SAVE, REWIND, TAKE_UP
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import current
 
@@ -58,7 +58,10 @@ def _rewind(self: object, checkpoint: Checkpoint) -> None: ...
 def _take_up(self: object, checkpoint: Checkpoint, first: Checkpoint | None) -> None: ...
 
 
-METHODS = {CHECKPOINT: _checkpoint, REWIND: _rewind, TAKE_UP: _take_up}
+def _last_save(self: object) -> None: ...
+
+
+METHODS = {CHECKPOINT: _checkpoint, REWIND: _rewind, TAKE_UP: _take_up, LAST_SAVE: _last_save}
 """Every class with a directory is given these."""
 _SETS_A_NAME, _TAKES_FILES = (f".{CHECKPOINT}", f".{TAKE_UP}"), (f".{REWIND}", f".{TAKE_UP}")
 
@@ -102,6 +105,13 @@ def is_rewind(call: Call) -> bool:
 def is_take_up(call: Call) -> bool:
     """It is both of those, and the name then follows the object."""
     return call.name.endswith(f".{TAKE_UP}")
+
+
+def object_name(call: Call, agent: str) -> str:
+    """The `Holds.object` of the object that this agent's call is made on."""
+    assert call.object is not None
+    maker, number = call.lent or (agent, call.object.number)
+    return f"{call.name.rpartition('.')[0]}@{maker}:{number}"
 
 
 def why_absent(checkpoint: Checkpoint) -> str:

@@ -25,7 +25,7 @@ from stoker.workflow.encoding.holes import FutureJson, chats_among, fill
 from stoker.workflow.encoding.purposes import PURPOSE, Purpose, encoding_for
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
-from stoker.workflow.keeping import CHECKPOINT, REWIND, SAVE, TAKE_UP
+from stoker.workflow.keeping import CHECKPOINT, LAST_SAVE, REWIND, SAVE, TAKE_UP
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
@@ -135,7 +135,8 @@ class _Invocation(Work):
 
     def cancellable(self) -> bool:
         """An object that was lent outlives this agent, and so must what its calls have left."""
-        return not (self.call.name.endswith(f".{SAVE}") and self.target._is_lent)
+        name = self.call.name.rpartition(".")[2]
+        return not (name == LAST_SAVE or (name == SAVE and self.target._is_lent))
 
 
 class _Construction(Work):
@@ -213,7 +214,7 @@ class _Handle(Generic[R]):
             if target._built is not None:
                 holes.append(target._built)
             call.keeps = SAVE in target._methods
-            if target._methods.get(SAVE, self) is not self:
+            if call.keeps and self not in (target._methods[SAVE], target._methods.get(LAST_SAVE)):
                 work.owes_a_save = run.rules >= EXACT_RULES
                 save = work.save if work.owes_a_save else target._save_if_failed
                 (future := run.pending.submit(work)).add_done_callback(save)
@@ -341,9 +342,16 @@ class StatefulObject(Owned):
         ):
             self._start_save()
 
-    def _start_save(self) -> None:
-        saved = self._methods[SAVE]._start((), {}, Limits(), self)
+    def _start_save(self, method: str = SAVE) -> None:
+        saved = self._methods[method]._start((), {}, Limits(), self)
         saved.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+    def _save_at_the_end(self, restarts: bool) -> bool:
+        """A name may follow it, and must get what its programs or a stopped call have written."""
+        if ends := not (restarts and self._is_carried):
+            with suppress(TooLarge):
+                self._start_save(LAST_SAVE)
+        return ends
 
     def _start_checkpoint(self, name: str | None = None) -> Future[Checkpoint]:
         return self._methods[CHECKPOINT]._start((new_checkpoint(name),), {}, Limits(), self)
@@ -396,7 +404,10 @@ class _ObjectParameter(NamedTuple):
         held._id, held._is_lent, held._state.lent = lent, True, lent
         if held._run.rules >= EXACT_RULES and not is_on_approval:
             # An object that is given twice still has one queue.
-            return _BORROWED.setdefault((id(held._run), *lent), held)
+            if (first := _BORROWED.setdefault((id(held._run), *lent), held)) is not held:
+                return first
+            if lent[0] == held._run.origin.agent and LAST_SAVE in self.methods:  # It was carried.
+                held._run.ending.last_saves.append(held._save_at_the_end)
         return held
 
 
@@ -410,7 +421,9 @@ def _kept(
 ) -> Awaitable[Any]:
     current(f"{cls.__name__}.kept()")
     named = new_checkpoint(name or "")
-    return _begun_with(cls(*args, **kwargs), TAKE_UP, named, first)
+    ready = _begun_with(made := cls(*args, **kwargs), TAKE_UP, named, first)
+    made._run.ending.last_saves.append(made._save_at_the_end)
+    return ready
 
 
 def _begun_with(made: StatefulObject, method: str, *args: Any) -> Awaitable[Any]:

@@ -18,6 +18,8 @@ OnFailure = Literal["undo", "keep"]
 KEEP_WARM_S = 1800.0
 SAVE = "_save"
 """The method, which does nothing, that follows a failed call to commit what that has kept."""
+LAST_SAVE = "_last_save"
+"""The same, for an object that a name follows, as its agent ends."""
 CHECKPOINT, REWIND, TAKE_UP = "_checkpoint", "_rewind", "_take_up"
 """The methods behind `checkpoint`, `rewind` and `kept`, which a class may have its own of."""
 

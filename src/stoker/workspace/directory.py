@@ -259,15 +259,13 @@ class DurableDirectory:
                 return await self.has_room(Need(more, landed, replaced), admits)
 
             try:
-                await self._put_all(
-                    prefix, self._packs(packer, paths), written, compress_pack, has_room
-                )
+                await self._put_all(prefix, self._packs(packer, paths), written, has_room)
                 # Saves that asked at the same moment may have been promised the same room.
                 if written and not await has_room(0, self._size_of(written)):
                     raise BlobsFull("other saves have taken the room")
                 packer.manifest.packs = written[:]
                 manifest = (stored.encode(it) for it in [packer.manifest])
-                await self._put_all(prefix, manifest, written, compress)
+                await self._put_all(prefix, manifest, written, compressed=compress)
             except BlobsFull:
                 names = [f"{self._shard}/{name}" for name in written if name]
                 await with_retries(lambda: self._blobs.delete(names), inf)
@@ -353,8 +351,8 @@ class DurableDirectory:
         prefix: str,
         packs: Generator[bytes, None, None],
         names: list[str],
-        compressed: Callable[[bytes], bytes],
         has_room: Callable[[int, int], Awaitable[bool]] | None = None,
+        compressed: Callable[[bytes], bytes] = compress_pack,
     ) -> None:
         """`has_room` gets the bytes that are still to land, and those that have."""
         turn, sent = asyncio.Lock(), dict[Any, int]()

@@ -1,6 +1,7 @@
 // Chooses the view from the address, keeps it fresh, and asks for a token when one is needed.
 
 import { h, patch, tip } from "./dom.js";
+import { filesView } from "./files.js";
 import { overviewView } from "./overview.js";
 import { sessionView } from "./session.js";
 import { sessionsView } from "./sessions.js";
@@ -15,16 +16,20 @@ const link = document.getElementById("link");
 const signIn = document.getElementById("sign-in");
 let view, timer, loaded;
 
-async function get(path, parse = JSON.parse) {
+async function ask(path, { headers, ...options }) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`v1/${path}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    headers: { ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
     cache: "no-store",
+    ...options,
   });
-  const body = parse(await response.text());
-  if (!response.ok) throw Object.assign(new Error(body.error.message), { code: body.error.code });
-  return body;
+  if (response.ok) return response;
+  const { error } = await response.json();
+  throw Object.assign(new Error(error.message), { code: error.code });
+}
+
+async function get(path, parse = JSON.parse) {
+  return parse(await (await ask(path, { signal: AbortSignal.timeout(TIMEOUT_MS) })).text());
 }
 
 function draw() {
@@ -85,6 +90,7 @@ function route() {
   const options = new URLSearchParams(query);
   view?.close?.();
   if (name === "session" && id) view = sessionView(id, options, draw);
+  else if (name === "files" && id) view = filesView(id, options, ask, refresh);
   else if (name === "usage") view = usageView(options);
   else view = name === "sessions" ? sessionsView(options) : overviewView(options);
   document.getElementById("to-overview").setAttribute("aria-current", !name);
@@ -112,7 +118,7 @@ onSubmit(signIn, (token) => {
   sessionStorage.setItem("token", token);
   refresh();
 });
-for (const type of ["pointermove", "pointerleave", "pointerdown", "pointerup", "click"]) {
+for (const type of ["pointermove", "pointerleave", "pointerdown", "pointerup", "click", "change"]) {
   main.addEventListener(type, (event) => loaded && view.on?.(event));
 }
 addEventListener("hashchange", route);

@@ -86,6 +86,7 @@ const turnLinks = (id, number, first, last, withChats, isLive) =>
       ["latest", `#/session/${id}`, number === last && !withChats && !isLive],
       ["chats", `#/session/${id}?chats`, withChats],
       ["live text", `#/session/${id}?live`, isLive],
+      ["files", `#/files/${id}`, false],
     ].filter(Boolean),
   );
 

@@ -14,12 +14,19 @@ from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import AgentTree, FutureState, HostState, SessionState
 from stoker.host.storage.records import Kept, Pinned
 from stoker.protocol.outcomes import OutcomeStatus, failed
-from stoker.workflow.checkpoints import is_rewind, source_of, why_absent
+from stoker.workflow.checkpoints import is_rewind, object_name, source_of, why_absent
+from stoker.workflow.keeping import LAST_SAVE
 
 
 def awaits_pin(future: FutureState) -> bool:
     session = future.owner.session
     return session.shard.owned and session.tree is not None and future in session.tree.pinning
+
+
+def _has_more_to_save(future: FutureState) -> bool:
+    """An object that has left its sandbox was saved then, and is not brought back for nothing."""
+    history, name = future.owner.session.history, object_name(future.call, future.owner.start.agent)
+    return history.binding is not None and any(it.follows == name for it in history.kept.values())
 
 
 class Pins:
@@ -30,6 +37,9 @@ class Pins:
 
     def admits(self, session: SessionState, tree: AgentTree, future: FutureState) -> bool:
         """Whether an object's call may be sent. If not, it fails or is put back in `todo`."""
+        if future.call.name.endswith(f".{LAST_SAVE}") and not _has_more_to_save(future):
+            self._proposals.settle(future, OutcomeStatus.OK, b"null")
+            return False
         if not is_rewind(future.call) or checkpoints.pin_of(future):
             return True
         if (wanted := source_of(future.call, session.history.kept)) is None:

@@ -39,6 +39,7 @@ class RandomGenerators:
 
     def find(self) -> None:
         """Find them in the forker, before its heap is frozen."""
+        gc.unfreeze()  # The import may have frozen it already, which hides all that it holds.
         random.Random.seed = self._seed  # type: ignore[method-assign]
         self._renewals = [generator.seed for generator in self._unseeded.values()]
         copied[:] = [partial(random.Random.getstate, each) for each in self._seeded.values()]

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -72,8 +72,8 @@ class Ending:
     __slots__ = (
         "_callback_error", "_cancelled_wait", "_carried_on",
         "_forced", "_holes", "_interrupted", "_questions", "_run",
-        "_spared", "_sweeping", "_value", "asked_to_stop", "began_at", "bug", "main",
-        "only_calls_left", "restarting", "settled_at", "status",
+        "_spared", "_sweeping", "_value", "asked_to_stop", "began_at", "bug",
+        "last_saves", "main", "only_calls_left", "restarting", "settled_at", "status",
     )  # fmt: skip
 
     main: NumberedTask
@@ -93,6 +93,8 @@ class Ending:
         """The agent has called `restart`, whatever has become of that, so no receive is served."""
         self.only_calls_left = False
         """No task is left, and the calls that this outcome cancels have been cancelled."""
+        self.last_saves: list[Callable[[bool], bool]] = []
+        """Each is told whether the agent restarts, and says whether its object now ends."""
         self._run = run
         self._value = b"null"
         self._holes: Sequence[Future[Any]] = ()
@@ -352,6 +354,9 @@ class Ending:
             elif not self.has_returned or work.call.kind in FROM_THE_USER:
                 work.future.cancel()
         run.cancel_timers()
+        if self.last_saves:
+            restarts = self.status is OutcomeStatus.RESTARTED
+            self.last_saves = [save for save in self.last_saves if not save(restarts)]
 
     def _is_needed(self, question: Work) -> bool:
         """Whether a call or the restart waits for its answer, perhaps by way of a chat."""
@@ -369,6 +374,6 @@ class Ending:
         """Leave no cycle."""
         self._cancelled_wait = self._callback_error = None
         self._holes = self._questions = self._interrupted = ()
-        del self._run
+        del self._run, self.last_saves[:]
         if hasattr(self, "main"):
             del self.main
