@@ -130,6 +130,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Rewriting a session at rest](sessions-at-rest.md)
 - [Sharing a layer's bytes through links](blob-links.md)
 - [Checkpoints, forks and rewinds](checkpoints.md)
+- [Files by reference](files-by-reference.md)
 - [History and large values in blobs](history-in-blobs.md)
 - [Thousands of blob reads at once](blob-crowds.md)
 - [Large values beside short turns](large-values.md)

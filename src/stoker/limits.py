@@ -21,10 +21,16 @@ DIRECTORY_BYTES_MAX, DIRECTORY_FILES_MAX = 16 << 30, 500_000
 SESSION_BLOBS_MAX = 4096
 """Of all a session's durable directories. Its row lists them."""
 CHECKPOINTS_MAX = 1000
-"""That one session keeps at a time."""
+"""That one session keeps at a time, with its files by reference."""
 UPLOAD_BYTES_MAX = 2 << 30
 """One uploaded file."""
 FRAME_BYTES_MAX = 64 * MIB
+DIRECT_REQUEST_BYTES_MAX = FRAME_BYTES_MAX - 2 * MIB
+"""A gateway request with no idempotency key, which is sent on in one frame and never stored."""
+CHAT_FILES_BYTES_MAX = 96 * MIB
+"""All the files that one request to a model names."""
+CALL_FILES_MAX, CALL_FILES_BYTES_MAX = 100, 30 * MIB
+"""The files that one call of a tool may save, and the bytes that it may save or read."""
 PENDING_CALLS_MAX = 10_000
 """Unsettled calls of one agent."""
 AGENT_DEPTH_MAX = 32

@@ -127,7 +127,7 @@ async def test_a_chat_reads_the_same_with_and_without_what_is_known(path, is_tig
     for module in (prefixes, bodies) * is_tight:
         monkeypatch.setattr(module, "MESSAGES_MAX", 22)
         monkeypatch.setattr(module, "CONTAINERS_MAX", 70)
-        monkeypatch.setattr(module, "VALUE_BYTES_MAX", 4000)
+        monkeypatch.setattr(module, "DIRECT_REQUEST_BYTES_MAX", 4000)
     known, rng, hits = KnownPrefixes(), Random(1), 0
     for body in (body for _ in range(CHATS) for body in bodies_of_a_chat(rng, path)):
         try:

@@ -123,6 +123,8 @@ class Custody:
             return
         manifest, key = manifest_in(entry.state_version), (row, holds.follower)
         follows = key in self._follows and self._follows[key][0] == holds.object
+        for file in holds.files:
+            self._keep((row, file.name), file.manifest)
         if holds.checkpoint:
             self._keep((row, holds.checkpoint), manifest)
         if holds.follower and (follows or holds.follower == holds.checkpoint):

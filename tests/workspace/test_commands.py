@@ -11,7 +11,9 @@ import pytest
 
 from stoker import BadRequest, ConfigError, TooLarge
 from stoker.limits import MIB
+from stoker.workflow.files import CALL_FILES, CallFiles, File
 from stoker.workflow.showing import SINK
+from stoker.workflow.tooling import Step, run_as
 from stoker.workspace import ready
 from stoker.workspace.confinement import Confinement
 from stoker.workspace.ready import Output, Workspace
@@ -297,3 +299,16 @@ async def test_the_shells_own_traps_do_not_let_the_rest_of_a_stopped_line_run(wo
 async def test_the_machines_own_tmp_is_not_counted_as_memory_when_it_is_shown(workspace):
     box = workspace(readable=["/tmp"], memory_bytes=64 * MIB)
     assert await box.run("sleep 0.5; echo done") == Output(0, "done\n")
+
+
+async def test_any_file_goes_in_and_out_by_reference(workspace, monkeypatch):
+    box, data = workspace(), os.urandom(3 * MIB)
+    CALL_FILES.set(files := CallFiles({"given": data}))
+    run_as(Step("key", "box", "s~1", 1))
+    await box.put_file("a/shot.png", File("s", "given", "x", len(data), "image/png"))
+    await box.run("cat a/shot.png a/shot.png > twice.png")
+    file = await box.get_file("twice.png")
+    assert (file.path, file.media_type, files.saved[0].data) == ("twice.png", "image/png", 2 * data)
+    monkeypatch.setattr(ready, "CALL_FILES_BYTES_MAX", 6 * MIB - 1)
+    with pytest.raises(TooLarge):
+        await box.get_file("twice.png")

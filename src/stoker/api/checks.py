@@ -84,8 +84,8 @@ def check_labels(labels: object) -> dict[str, str]:
     return checked
 
 
-def too_large(what: str) -> TooLarge:
-    return TooLarge(f"{what} is over the limit of {VALUE_BYTES_MAX // MIB} MiB")
+def too_large(what: str, most: int = VALUE_BYTES_MAX) -> TooLarge:
+    return TooLarge(f"{what} is over the limit of {most // MIB} MiB")
 
 
 def is_quick_to_parse(json: bytes) -> bool:

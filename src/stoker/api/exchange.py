@@ -45,7 +45,9 @@ PARSERS = web.AppKey("parsers", Parsers)
 T = TypeVar("T")
 
 
-async def read_body(request: web.Request, content_type: str = "application/json") -> bytes:
+async def read_body(
+    request: web.Request, content_type: str = "application/json", most: int = BODY_BYTES_MAX
+) -> bytes:
     """The bytes of a body, whose type must be one that no form in a browser can send.
 
     A large body waits for room in the host's budget, and holds it until the request ends.
@@ -53,8 +55,8 @@ async def read_body(request: web.Request, content_type: str = "application/json"
     if request.content_type != content_type or "Content-Type" not in request.headers:
         raise BadRequest(f"send the body with `Content-Type: {content_type}`")
     length, room = request.content_length, request[ROOM]
-    if (length or 0) > BODY_BYTES_MAX:
-        raise too_large("the request's body")
+    if (length or 0) > most:
+        raise too_large("the request's body", most)
     encoding = request.headers.get("Content-Encoding", "identity").lower()
     if encoding == "identity" and length is not None:
         if length <= FREE_BYTES and request.content.is_eof():
@@ -63,13 +65,13 @@ async def read_body(request: web.Request, content_type: str = "application/json"
         if room.size:  # It has room for all, so its socket need not pause after each read.
             request.content.set_read_chunk_size(PIECE_BYTES // 2)
     pieces, size = [], 0
-    async with aclosing(_received(request)) as received:
+    async with aclosing(_received(request, most)) as received:
         async for piece in received if encoding == "identity" else _inflated(received, encoding):
             pieces.append(piece)
-            if (size := size + len(piece)) > BODY_BYTES_MAX:
-                raise too_large("the request's body")
+            if (size := size + len(piece)) > most:
+                raise too_large("the request's body", most)
             if size > max(room.size, FREE_BYTES):  # Its length is not known.
-                await room.reserve_for_upload(BODY_BYTES_MAX)
+                await room.reserve_for_upload(BODY_BYTES_MAX if size <= BODY_BYTES_MAX else most)
     room.hold(size)
     return await joined(pieces)
 
@@ -87,7 +89,7 @@ def release_body(request: web.Request) -> None:
     request[ROOM].hold(0)
 
 
-async def _received(request: web.Request) -> AsyncGenerator[bytes]:
+async def _received(request: web.Request, most: int = BODY_BYTES_MAX) -> AsyncGenerator[bytes]:
     content, room = request.content, request[ROOM]
     cast(Requests, request.protocol).widen_window()
     while not content.at_eof():
@@ -105,8 +107,8 @@ async def _received(request: web.Request) -> AsyncGenerator[bytes]:
             raise _stalled(stall) from None
         except web.RequestPayloadError:
             raise BadRequest("the request's body is not framed as it says") from None
-        if content.total_bytes > BODY_BYTES_MAX:
-            raise too_large("the request's body")
+        if content.total_bytes > most:
+            raise too_large("the request's body", most)
         for chunk in chunks if len(chunks) <= _CHUNKS_MAX // 4 else [b"".join(chunks)]:
             yield chunk
 

@@ -8,6 +8,7 @@ import msgspec
 
 from stoker.limits import MIB
 from stoker.policy.interface import Warm
+from stoker.protocol.attachments import MARK
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import ChatDelta
 from stoker.protocol.transcript import Transcript
@@ -111,8 +112,10 @@ class Chats:
         chat = self._chats.get(order.chat)
         if chat is None or not chat.warmable:
             return None
-        self._chats.move_to_end(order.chat)
         messages = order.transcript.messages[:]
+        if any(MARK in message for message in messages):  # Only a call comes with its files.
+            return None
+        self._chats.move_to_end(order.chat)
         options = msgspec.json.decode(chat.options)
         for option in _REPLY_OPTIONS:
             options.pop(option, None)

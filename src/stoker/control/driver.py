@@ -232,7 +232,7 @@ class EngineDriver:
             self._board.controllers[self._name].on_text(request.run, delta)
 
     def _can_interrupt(self, prompt: ChatDelta) -> bool:
-        engine, options = self._continuing, prompt.options
+        engine, options = None if prompt.files else self._continuing, prompt.options
         return engine is not None and may_be_interrupted(options) and engine.can_interrupt(options)
 
     async def _go_on(self, run: Run, begun: BegunReply, whole: Completion) -> Result:

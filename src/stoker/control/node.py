@@ -10,6 +10,7 @@ from typing import TypeVar
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.control.added import AddedEngines, OpenEngine
+from stoker.control.attaching import Fetching
 from stoker.control.driver import EngineDriver
 from stoker.control.effects import (
     AbortJob,
@@ -39,6 +40,7 @@ from stoker.protocol.signals import Instance
 from stoker.protocol.steps import (
     Discard,
     Done,
+    Invoke,
     Need,
     Noted,
     Release,
@@ -85,6 +87,7 @@ class InstanceNode:
         self._alarms: dict[str, asyncio.TimerHandle] = {}
         self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
         self._first_lists = FirstLists(ctx, self._membership)
+        self._fetching = Fetching(ctx, self._on_fetched, self.finished)
         self._changed: list[str] = []
         self._stopping = self._stopped = self._gathering = False
         self._gathered_s = 0.0
@@ -119,6 +122,7 @@ class InstanceNode:
                     await asyncio.sleep(ctx.tick_s)
             finally:
                 self._stopped = True
+                self._fetching.stop()
                 for alarm in self._alarms.values():
                     alarm.cancel()
                 for driver in self._drivers.values():
@@ -329,12 +333,10 @@ class InstanceNode:
                 elif not self._is_on_its_way(effect):
                     endpoint.send(effect.address, effect.message)
             elif type(effect) is StartJob:
-                if driver := self._drivers.get(effect.run.instance):
-                    self._guard(effect.run.instance, driver.start, effect)
-                else:
-                    assert self._sandboxes is not None
-                    self._sandboxes.start(effect.run)
+                (self._fetching.fetch if effect.run.work.files else self._start_job)(effect)
             elif type(effect) is AbortJob:
+                if effect.run.work.files and self._fetching.abort(effect.run):
+                    continue
                 if driver := self._drivers.get(effect.run.instance):
                     self._guard(effect.run.instance, driver.abort, effect.run)
                 else:
@@ -350,6 +352,18 @@ class InstanceNode:
                 self._guard(effect.instance, self._drivers[effect.instance].warm, effect)
             elif type(effect) is SetAlarm:
                 self._set_alarm(effect)
+
+    def _start_job(self, job: StartJob) -> None:
+        """Its server may have been removed while its files were fetched."""
+        if driver := self._drivers.get(job.run.instance):
+            self._guard(job.run.instance, driver.start, job)
+        elif type(job.run.work) is Invoke:
+            assert self._sandboxes is not None
+            self._sandboxes.start(job.run)
+
+    def _on_fetched(self, job: StartJob) -> None:
+        self._start_job(job)
+        self._flush()
 
     def _send_texts(self, first: SendText) -> None:
         """It takes along those that follow it at once, so no piece is overtaken by its result."""

@@ -24,7 +24,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from stoker.errors import StokerError
 from stoker.gateway.bodies import CONTAINERS_MAX, MESSAGES_MAX, ChatRequest
 from stoker.gateway.outlines import Cut, Stub
-from stoker.limits import MIB, VALUE_BYTES_MAX
+from stoker.limits import DIRECT_REQUEST_BYTES_MAX, MIB
 
 BLOCK_BYTES = 32 << 10
 """A chat is found by the digest of its whole blocks, so a shorter one is not remembered."""
@@ -236,5 +236,5 @@ def _fill_in(request: ChatRequest, known: _Prefix, stub_bytes: int) -> bool:
     return (
         len(request.messages) <= MESSAGES_MAX
         and outline.containers <= CONTAINERS_MAX
-        and request.size <= VALUE_BYTES_MAX
+        and request.size <= DIRECT_REQUEST_BYTES_MAX
     )

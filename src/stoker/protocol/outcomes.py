@@ -82,8 +82,24 @@ class Suspicion(Struct, array_like=True, gc=False, frozen=True):
     """Replies that an engine has aborted since the last crash."""
 
 
+class NewFile(Struct, array_like=True, gc=False, frozen=True):
+    """What `File.save` was given."""
+
+    name: str
+    path: str
+    data: bytes
+
+
+class KeptFile(Struct, array_like=True, gc=False, frozen=True):
+    """The same, once it is stored as a layer of its own."""
+
+    name: str
+    manifest: str
+    layer: int
+
+
 class Holds(Struct, array_like=True, gc=False, frozen=True):
-    """What an object has after a call, besides its snapshot."""
+    """What an object has after a call, besides its snapshot, and the files that the call saved."""
 
     warm_s: float
     """For how long its sandbox should keep it, once its session waits."""
@@ -100,10 +116,12 @@ class Holds(Struct, array_like=True, gc=False, frozen=True):
     """The name that moves to these files, if it still follows the object or is `checkpoint`."""
     object: str = ""
     """What clients call the object: `CLASS@AGENT:NUMBER`."""
+    files: tuple[KeptFile, ...] = ()
+    """The session keeps these from now on. Their blobs are among `added`."""
 
     @property
     def sets_a_name(self) -> bool:
-        return bool(self.checkpoint or self.follower)
+        return bool(self.checkpoint or self.follower or self.files)
 
 
 class Saved(Struct, array_like=True, gc=False, frozen=True, tag=30):
@@ -141,6 +159,8 @@ class Result(Struct, array_like=True, gc=False):
     unsound: bool = False
     """The failure is its model server's or its sandbox's own, and says nothing of the request."""
     holds: Holds | None = None
+    files: tuple[NewFile, ...] = ()
+    """Only on the way from a worker to its node, which stores them and notes that in `holds`."""
 
     @property
     def size(self) -> int:

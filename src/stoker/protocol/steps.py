@@ -7,6 +7,7 @@ gets everything about that shard's steps.
 
 from msgspec import Struct
 
+from stoker.protocol.attachments import Manifests
 from stoker.protocol.deltas import Delta
 from stoker.protocol.outcomes import Result, Saved, Suspicion
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
@@ -44,6 +45,8 @@ class ChatDelta(Wire, tag="Prompt"):
     """A gateway client wrote the messages, and gets the reply as it is."""
     source: str = ""
     """If the base is not the chat's own: the chat of the same session that has it."""
+    files: Manifests | None = None
+    """Those that the whole chat names."""
     begun: BegunReply | None = None
     """Only controllers know of it. A step that its host sends again begins anew."""
 
@@ -79,6 +82,10 @@ class Invoke(Wire):
     """The token of the restore that made the cluster, if one did."""
     stream: bool = False
     """What it shows is to be kept for viewers."""
+    files: Manifests | None = None
+    """Those that its arguments name."""
+    contents: dict[str, bytes] | None = None
+    """Their bytes, on the way from the node to its worker."""
 
 
 class Run(Wire):

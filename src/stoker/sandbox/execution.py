@@ -21,6 +21,7 @@ from stoker.sandbox.jobs import Prepare
 from stoker.workflow import keeping
 from stoker.workflow.app import App
 from stoker.workflow.calls import LOOP_RULES, Parked
+from stoker.workflow.files import CALL_FILES, CallFiles
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.rules import current_rules, follow
 from stoker.workflow.showing import SINK, Throttled
@@ -66,6 +67,7 @@ async def execute(
         routine = find_routine(app, invoke.name, invoke.version)
     except NotFound as missing:  # Its host has the code, so a deploy is under way.
         return failed("NotFound", str(missing), Retry.FREE)
+    CALL_FILES.set(files := CallFiles(invoke.contents))
     try:
         run_as(_step_of(run, invoke))
         if invoke.stream and shown:
@@ -74,9 +76,8 @@ async def execute(
             SINK.set(None)  # The object's context may have an earlier call's.
         returned = None if run.timeout_s is None else saving
         if target is None:
-            return Result(
-                OutcomeStatus.OK, await routine.call(invoke.args, None, returned), Timing()
-            )
+            value = await routine.call(invoke.args, None, returned)
+            return Result(OutcomeStatus.OK, value, Timing(), files=(*files.saved,))
         timing, kept = Timing(), routine.keeping
         if kept and kept.directory:
             if not directory:
@@ -100,13 +101,16 @@ async def execute(
             prepared(target.object)
         value = await routine.call(invoke.args, instance, returned)
         holds = Holds(kept.warm_s) if kept else None
+        state = await routine.snapshot(instance)
         return Result(
-            OutcomeStatus.OK, value, timing, state=await routine.snapshot(instance), holds=holds
+            OutcomeStatus.OK, value, timing, state=state, holds=holds, files=(*files.saved,)
         )
     except BaseException as error:
         if type(error) is BadRequest and _is_for_other_code(routine, invoke, prepare):
             return failed("BadRequest", str(error), Retry.FREE)
         return result_of(error)
+    finally:
+        files.end()
 
 
 def _is_for_other_code(routine: Routine, invoke: Invoke, prepare: Prepare) -> bool:

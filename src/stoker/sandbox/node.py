@@ -6,6 +6,7 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from math import ceil, inf
+from typing import cast
 
 from stoker.context import NodeContext
 from stoker.control.executors import NodeSandboxes, SandboxListener
@@ -15,7 +16,8 @@ from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, Parting, binding_key, revocations_prefix
 from stoker.protocol.grace import Contact, Counted, Moment
 from stoker.protocol.outcomes import OK, Result, Retry, Saved, failed
-from stoker.protocol.steps import BlobShares, Discard, Release, Run
+from stoker.protocol.steps import BlobShares, Discard, Invoke, Release, Run
+from stoker.sandbox.attaching import Storing
 from stoker.sandbox.directories import Directories, in_a_thread
 from stoker.sandbox.grace import NEVER, Grace
 from stoker.sandbox.inline import InlineRunner
@@ -55,6 +57,7 @@ class SandboxNode:
         self._ctx = ctx
         self._runner = runner
         self._directories = Directories(ctx, runner, offload, self._report, self._saved)
+        self._storing = Storing(ctx, self._directories.save_room, self._finished)
         self.state = SandboxState(ctx.incarnation, self._directories)
         self._listener: SandboxListener | None = None
         self._now: Callable[[], float] = float
@@ -103,6 +106,7 @@ class SandboxNode:
             for timer in (self._lease_timer, *(timer for timer, _ in self._due.values())):
                 if timer:
                     timer.cancel()
+            self._storing.stop()
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
@@ -113,6 +117,7 @@ class SandboxNode:
             self._flush_soon()
 
     def abort(self, run: Run) -> None:
+        self._storing.abort(run)
         if self.state.abort(run):
             self._flush_soon()
 
@@ -230,6 +235,13 @@ class SandboxNode:
             self._ctx.counters["sandbox_timeouts"] += 1
             self.state.settle(job, failed("Timeout", _too_long(job), retry))
 
+    def _finished(self, run: Run, result: Result) -> None:
+        cast(Invoke, run.work).contents = None
+        if result.files:
+            self._storing.store(run, result)
+        elif self._listener is not None:
+            self._listener.finished(run, result)
+
     def _flush_soon(self) -> None:
         if not self._flushing:
             self._flushing = True
@@ -252,7 +264,7 @@ class SandboxNode:
             elif not state.claim(notice):
                 continue
             elif isinstance(notice.verdict, Result):
-                listener.finished(notice.run, notice.verdict)
+                self._finished(notice.run, notice.verdict)
             elif notice.verdict is Refusal.NEEDS_STATE:
                 self._ctx.counters["sandbox_needs_state"] += 1
                 listener.needs_state(notice.run)

@@ -8,7 +8,7 @@ from msgspec import Struct
 from stoker.net import pipe
 from stoker.net.bulk import Weighers, work_bytes
 from stoker.protocol.outcomes import Result
-from stoker.protocol.steps import Run, Wire
+from stoker.protocol.steps import ChatDelta, Invoke, Run, Wire
 from stoker.sandbox.jobs import Prepare
 from stoker.workflow.keeping import Keeping
 
@@ -165,9 +165,16 @@ FromWorker = (
     | Unstoppable
     | Shown
 )
+
+
+def _begin_bytes(work: ChatDelta | Invoke) -> int:
+    contents = work.contents if type(work) is Invoke else None
+    return work_bytes(work) + (sum(map(len, contents.values())) if contents else 0)
+
+
 _WEIGHERS: Weighers = {
-    BeginCall: lambda begin: work_bytes(begin.run.work),
-    CallEnded: lambda ended: ended.result.size,
+    BeginCall: lambda begin: _begin_bytes(begin.run.work),
+    CallEnded: lambda ended: ended.result.size + sum(len(it.data) for it in ended.result.files),
 }
 
 T = TypeVar("T")

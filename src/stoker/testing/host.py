@@ -20,7 +20,7 @@ from typing import Any
 
 import msgspec
 
-from stoker.errors import NotFound
+from stoker.errors import NotFound, TooLarge
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import (
     CANCEL_INDEX,
@@ -58,6 +58,7 @@ from stoker.workflow.calls import (
 )
 from stoker.workflow.checkpoints import Checkpoint, checkpoint_in, is_rewind
 from stoker.workflow.decisions import add_decision
+from stoker.workflow.files import CALL_FILES
 from stoker.workflow.objects.guard import stepwise
 from stoker.workflow.objects.lifecycle import forget_classes
 from stoker.workflow.replay.futures import describe_call
@@ -417,9 +418,27 @@ class RehearsalHost:
 
     async def _attempt(self, call: Call, key: str, attempt: int) -> Result:
         if call.chat is not None:
-            messages = [msgspec.json.decode(message) for message in call.chat.transcript.messages]
-            request = ModelRequest(call.name, messages, msgspec.json.decode(call.args))
-            return await self._models.answer(request)
+            return await self._ask(call, call.chat.transcript.messages[:])
+        CALL_FILES.set(files := await self.objects.files_for(call))
+        try:
+            result = await self._run(call, key, attempt)
+            if result.status is OutcomeStatus.OK and files.saved:
+                await self.objects.keep(files.saved)
+            return result
+        except TooLarge as error:
+            return result_of(error)
+        finally:
+            files.end()
+
+    async def _ask(self, call: Call, held: list[bytes]) -> Result:
+        try:
+            messages = [*map(msgspec.json.decode, await self.objects.fill(held))]
+        except (NotFound, TooLarge) as error:
+            return result_of(error)
+        request = ModelRequest(call.name, messages, msgspec.json.decode(call.args))
+        return await self._models.answer(request)
+
+    async def _run(self, call: Call, key: str, attempt: int) -> Result:
         routine, target = self._routines[call.name], call.object
         name = _object_of(call, key.rpartition(".")[0])
         advice: list[str] = []

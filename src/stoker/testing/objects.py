@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import subprocess
 import tempfile
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -19,7 +19,8 @@ from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix
 from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.limits import CHECKPOINTS_MAX
-from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
+from stoker.protocol.attachments import MARK, Manifests, attachments_in, names_in
+from stoker.protocol.outcomes import OK, NewFile, Result, Timing, manifest_in
 from stoker.testing.clock import living_children
 from stoker.testing.isolation import Isolation
 from stoker.workflow import keeping
@@ -34,7 +35,9 @@ from stoker.workflow.checkpoints import (
     why_absent,
     why_not_droppable,
 )
+from stoker.workflow.files import CallFiles
 from stoker.workflow.tooling import Routine, Step
+from stoker.workspace.attaching import Attachments, pack_file
 from stoker.workspace.directory import DurableDirectory, on_the_spot
 from stoker.workspace.folders import path_for, sweep
 
@@ -93,6 +96,7 @@ class Objects:
         self._crash, self._isolation = crash, isolation
         self._objects: dict[str, _RehearsedObject] = {}
         self._blobs, self._layers = MemoryBlobs(), count()
+        self._files = Attachments(self._blobs)
         self._checkpoints: dict[str, str] = {}
         """The manifest of each, by its name."""
         self._followed: dict[str, str] = {}
@@ -103,6 +107,26 @@ class Objects:
             raise NotFound(why)
         self._checkpoints.pop(checkpoint.name, None)
         self._followed.pop(checkpoint.name, None)
+
+    def _manifests(self, names: Iterable[str]) -> Manifests:
+        return {name: self._checkpoints[name] for name in names if name in self._checkpoints}
+
+    async def files_for(self, call: Call) -> CallFiles:
+        return CallFiles(await self._files.for_a_tool(0, self._manifests(names_in(call.args))))
+
+    async def fill(self, messages: list[bytes]) -> list[bytes]:
+        named = (each for it in messages if MARK in it for each in attachments_in(it))
+        own = self._manifests(each.name for each in named if each.session == SESSION)
+        return await self._files.fill(0, own, messages)
+
+    async def keep(self, files: list[NewFile]) -> None:
+        if len(self._checkpoints.keys() | {each.name for each in files}) > CHECKPOINTS_MAX:
+            raise TooLarge(f"a session may keep {CHECKPOINTS_MAX:,} checkpoints and files")
+        for file in files:
+            layer = next(self._layers)
+            kept, blobs = await pack_file(file, 0, layer_prefix("", 0, layer), layer, 0.0)
+            await self._blobs.put(blobs)
+            self._checkpoints[kept.name] = kept.manifest
 
     def _move_names(self, call: Call, object: str, manifest: str) -> None:
         if is_checkpoint(call):

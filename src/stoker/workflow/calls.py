@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Raw, Struct, json
 
+from stoker.protocol.attachments import Attachment
 from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
 from stoker.protocol.signals import Length
 from stoker.protocol.transcript import Transcript
@@ -61,6 +62,8 @@ class ChatState:
     """The host's to write: its home holds those messages under another chat's name."""
     pool: str = ""
     """The host's to write: the only pool whose servers may see it."""
+    attachments: tuple[int, int, tuple[Attachment, ...]] = 0, 0, ()
+    """The host's to write: a count of messages, their digest, and the files that they name."""
 
 
 @dataclass(slots=True, eq=False)

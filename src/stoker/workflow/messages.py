@@ -14,6 +14,7 @@ from stoker.protocol.replies import text_of
 from stoker.workflow.encoding.codecs import is_checked, to_json
 from stoker.workflow.encoding.digits import read_number
 from stoker.workflow.encoding.holes import fill_each
+from stoker.workflow.files import File
 from stoker.workflow.prompts import NamedMessage, Prompt
 from stoker.workflow.replay.futures import Future
 
@@ -97,6 +98,12 @@ def system_message(value: Any) -> Text:
     return Text(b'{"role":"system","content":', value)
 
 
+class _AwaitingOpening(bytes):
+    """The opening of a message whose content is a future's value, which may prove to be a file."""
+
+    future: Any
+
+
 Draft = tuple[bytes | None, bytes]
 """A message's opening, and its content with holes. With no opening, the whole message."""
 
@@ -122,6 +129,11 @@ def draft(parts: Iterable[Any], holes: list[Future[Any]]) -> list[Draft]:
 def _with_content(opening: bytes, value: Any, holes: list[Future[Any]]) -> Draft:
     if type(value) is Prompt:
         return None, NamedMessage.of(msgspec.json.decode(opening + b"0}") | {"content": value})
+    if type(value) is File:
+        return None, b"%b%b}" % (opening, value._content())
+    if isinstance(value, Future):
+        opening = _AwaitingOpening(opening)
+        opening.future = value
     return opening, to_json(value, _WHAT, holes)
 
 
@@ -148,7 +160,14 @@ def finish(drafts: list[Draft], values: list[bytes]) -> list[bytes]:
     for (opening, _), content in zip(drafts, contents, strict=True):
         if opening is not None:
             if not content.lstrip().startswith(b'"'):
-                content = msgspec.json.encode(content.decode())
+                content = _as_content(opening, content)
             content = b"%b%b}" % (opening, content)
         messages.append(content)
     return messages
+
+
+def _as_content(opening: bytes, value: bytes) -> bytes:
+    """A file goes by its type and never by its look, since any tool can return such a dict."""
+    if type(opening) is _AwaitingOpening and type(file := opening.future._result) is File:
+        return file._content()
+    return msgspec.json.encode(value.decode())

@@ -1,4 +1,4 @@
-"""Reads a file, or replaces it with its standard input.
+"""Reads a file, or replaces it with its standard input, which for `put` is in base64.
 
 It runs inside a workspace's confinement, and needs only the standard library. It answers on
 descriptor 3, so nothing that Python prints can be taken for a part of the file.
@@ -8,6 +8,7 @@ import os
 import signal
 import stat
 import sys
+from binascii import a2b_base64
 
 
 def read(path: str, max_bytes: int) -> bytes:
@@ -19,9 +20,9 @@ def read(path: str, max_bytes: int) -> bytes:
         return file.read(max_bytes)
 
 
-def write(path: str, size: int, draft: str) -> bytes:
+def write(path: str, data: bytes, size: int, draft: str) -> None:
     """However it is stopped, the file is wholly old or wholly new. The jail removes the draft."""
-    if len(data := sys.stdin.buffer.read()) != size:
+    if len(data) != size:
         raise OSError(0, "The text did not arrive whole")
     folder = os.path.dirname(real := os.path.realpath(path))
     os.makedirs(folder, exist_ok=True)
@@ -39,7 +40,6 @@ def write(path: str, size: int, draft: str) -> bytes:
             os.chmod(draft, stat.S_IMODE(mode))
         file.write(data)
     os.replace(draft, real)
-    return b""
 
 
 if __name__ == "__main__":
@@ -47,7 +47,11 @@ if __name__ == "__main__":
     with open(3, "wb") as answer:
         try:
             size = int(count)
-            answer.write(read(name, size) if action == "read" else write(name, size, draft))
+            if action == "read":
+                answer.write(read(name, size))
+            else:
+                given = sys.stdin.buffer.read()
+                write(name, a2b_base64(given) if action == "put" else given, size, draft)
         except OSError as error:
             answer.write(os.fsencode(f"{name}: {error.strerror}"))
             sys.exit(1)

@@ -50,8 +50,8 @@ class StoredFiles:
     """Its calls raise `BlobMissing` if the layers have been freed. A blob is found by its body, so
     `shard` may be that of any session that holds them."""
 
-    def __init__(self, blobs: Blobs) -> None:
-        self._blobs = blobs
+    def __init__(self, blobs: Blobs, cache_bytes: int | None = None) -> None:
+        self._blobs, self._cache_bytes = blobs, cache_bytes or CACHE_BYTES
         self._cache: OrderedDict[str, tuple[Any, int, float]] = OrderedDict()
         """Each value with its size and its last use, the oldest first."""
         self._cached_bytes = 0
@@ -105,7 +105,7 @@ class StoredFiles:
         while self._cache:
             key, (_, size, used_s) = next(iter(self._cache.items()))
             if used_s > now - CACHE_S and (
-                self._cached_bytes <= CACHE_BYTES or len(self._cache) == 1
+                self._cached_bytes <= self._cache_bytes or len(self._cache) == 1
             ):
                 return
             del self._cache[key]

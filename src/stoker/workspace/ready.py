@@ -3,15 +3,19 @@
 import asyncio
 import os
 import sys
+from base64 import b64encode
 from collections.abc import Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cached_property
+from mimetypes import guess_type
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, ClassVar, Self
 
 from stoker.errors import BadRequest, TooLarge
+from stoker.limits import CALL_FILES_BYTES_MAX
 from stoker.workflow.checkpoints import Checkpoint
+from stoker.workflow.files import File
 from stoker.workflow.keeping import Directory, directory
 from stoker.workflow.tooling import step
 from stoker.workspace.confinement import TEXT_BYTES_MAX, Confinement
@@ -69,11 +73,20 @@ class Workspace:
 
     async def read(self, path: str) -> str:
         """Read a text file. The path starts from the workspace's top folder."""
-        return await self._on_file("read", path, TEXT_BYTES_MAX + 1)
+        return (await self._on_file("read", path, TEXT_BYTES_MAX)).decode()
 
     async def write(self, path: str, text: str) -> None:
         """Write a text file, and make its folders. The path starts from the top folder."""
         await self._on_file("write", path, len(text.encode()), text)
+
+    async def get_file(self, path: str, media_type: str | None = None) -> File:
+        """Keep a copy of any file by reference. With no `media_type`, its name decides."""
+        data = await self._on_file("read", path, CALL_FILES_BYTES_MAX)
+        return File.save(data, media_type or guess_type(path)[0], os.path.basename(path))
+
+    async def put_file(self, path: str, file: File) -> None:
+        """Write a file that the session keeps by reference, and make its folders."""
+        await self._on_file("put", path, len(data := file.read()), b64encode(data).decode())
 
     async def edit(self, path: str, old: str, new: str) -> None:
         """Replace the text `old`, which must be in the file exactly once, with `new`."""
@@ -120,20 +133,22 @@ class Workspace:
         text = outcome.data.encode("latin-1").decode(errors="replace")
         return Output(outcome.exit_code, text, outcome.stopped, restarted)
 
-    async def _on_file(self, action: str, path: str, size: int, stdin: str = "") -> str:
-        """It is confined too, so no path or link leads to a file that a command cannot reach."""
-        order = JailCommand(path, False, stdin, TEXT_BYTES_MAX, shown=False)
+    async def _on_file(self, action: str, path: str, size: int, stdin: str = "") -> bytes:
+        """It is confined too, so no path or link leads to a file that a command cannot reach.
+        `size` is the most to read, or what is to be written."""
+        most, size = (size, size + 1) if action == "read" else (TEXT_BYTES_MAX, size)
+        order = JailCommand(path, False, stdin, most, shown=False)
         order.draft = f".stoker-{os.urandom(6).hex()}"
         order.words = [*_FILES, action, path, str(size), order.draft]
         outcome = await self._obey(order, None)
         data = outcome.data.encode("latin-1")
         if outcome.omitted:
-            raise TooLarge(f"the file has over {TEXT_BYTES_MAX:,} bytes: read a part, as with sed")
+            raise TooLarge(f"the file has over {most:,} bytes: read a part, as with sed")
         if outcome.stopped:
             raise OSError(f"it passed the workspace's limit on {outcome.stopped}")
         if outcome.exit_code:
             raise OSError(data.decode(errors="replace") or f"{path}: the {action} was killed")
-        return data.decode()
+        return data
 
     async def _obey(self, order: JailCommand, timeout_s: float | None) -> JailOutcome:
         if "\0" in order.command:

@@ -17,7 +17,19 @@ from stoker.protocol.outcomes import Holds, Result, failed
 from stoker.workflow.checkpoints import checkpoint_in, is_checkpoint, is_rewind, source_of
 
 
-def with_its_names(step: StepState, result: Result) -> Result:
+def within_limits(step: StepState, result: Result) -> Result:
+    """A result that has `holds` as it is to be committed, or a failure in its place."""
+    session, holds = step.session, result.holds
+    assert holds is not None
+    if holds.files:
+        new = Kept("", layers=(*holds.layers, *(it.layer for it in holds.files)), added=holds.added)
+        why = why_too_many_names(session, *(each.name for each in holds.files))
+        if why := why or _why_too_many_blobs(session, holds_of(session.history), new):
+            return failed("TooLarge", why)
+    return _with_its_names(step, result) if holds.layers else result
+
+
+def _with_its_names(step: StepState, result: Result) -> Result:
     """The result of a call that has left an object with files, as it is to be committed."""
     session, call, holds = step.session, step.future.call, result.holds
     assert holds is not None and call.object is not None
@@ -40,9 +52,11 @@ def why_no_room_for(session: SessionState, kept: Kept) -> str:
     return too_many or _why_too_many_blobs(session, holds_of(session.history), kept)
 
 
-def why_too_many_names(session: SessionState, name: str) -> str:
-    if name and name not in (kept := session.history.kept) and len(kept) >= CHECKPOINTS_MAX:
-        return f"a session may keep {CHECKPOINTS_MAX:,} checkpoints (CHECKPOINTS_MAX): drop some"
+def why_too_many_names(session: SessionState, *names: str) -> str:
+    kept = session.history.kept
+    if (new := {*filter(None, names)} - kept.keys()) and len(kept) + len(new) > CHECKPOINTS_MAX:
+        limit = f"{CHECKPOINTS_MAX:,} checkpoints and files (CHECKPOINTS_MAX)"
+        return f"a session may keep {limit}: drop some"
     return ""
 
 

@@ -7,7 +7,7 @@ from math import inf
 from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL
-from stoker.host.core import checkpoints
+from stoker.host.core import attaching, checkpoints
 from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.elsewhere import awaits_longer, candidates, has_waited_out, patience_s
 from stoker.host.core.fleet import InstanceState, NodeState
@@ -288,9 +288,10 @@ class Dispatch:
         if not (base or whole or verbatim):
             base, source = source_at(step.instance, step.future.owner, transcript)
         salt, optional = session.salt
+        files = None if verbatim else attaching.for_a_chat(session, call.chat, transcript)
         return ChatDelta(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
-            salt, False, step.suspicion, optional, verbatim, source,
+            salt, False, step.suspicion, optional, verbatim, source, files,
         )  # fmt: skip
 
     def _invoke(self, step: StepState, whole: bool) -> Invoke:
@@ -306,9 +307,10 @@ class Dispatch:
                 order += history.loan(call.lent).count << 32
             version = history.newest_version(item.state_version)
             target = Target(name, history.fence, order, item.init_args, version, state, files)
+        named = attaching.for_a_tool(step.session, call.args) if history.kept else None
         return Invoke(
             call.name, call.args, history.opened.version, target, step.session.tenant,
-            history.loop_rules, self._state.lineage,
+            history.loop_rules, self._state.lineage, False, named,
         )  # fmt: skip
 
     def drop(self, instance: str, key: str, shard_number: int) -> None:

@@ -196,8 +196,8 @@ class Proposals:
             return
         if self.refuse_if_full(future, result.size):
             return
-        if result.holds and result.holds.layers:
-            result = checkpoints.with_its_names(step, result)
+        if result.holds:
+            result = checkpoints.within_limits(step, result)
         step.result = result
         if future.call.keeps and result.status is OutcomeStatus.OK:
             note_saved(step)

@@ -60,6 +60,7 @@ from stoker.ledger.interface import Items, Put, Range, Write
 from stoker.limits import MIB
 from stoker.protocol import stored
 from stoker.protocol.outcomes import Entry
+from stoker.workflow.calls import CallKind
 
 OVERDUE_BYTES_MIN = 8 * MIB
 TRIM_KEYS = 200
@@ -109,7 +110,7 @@ class _Chunk:
 def _needed(records: list[Record], history: History) -> list[Record]:
     """All but the steps of ended agents. The record that ended one has committed, so it is in the
     log or a chunk, and whoever reads it forgets that journal. A lent object's state outlives it,
-    and so does a checkpoint."""
+    and so do a checkpoint and a saved file."""
     journals = history.journals
     return [
         record
@@ -117,7 +118,8 @@ def _needed(records: list[Record], history: History) -> list[Record]:
         if type(r := outline(record)) is not Entry
         or r.agent in journals
         or r.timing is None
-        or (r.state_version and (r.lent or (r.holds and r.holds.sets_a_name)))
+        or (r.state_version and r.lent)
+        or (r.holds and r.holds.sets_a_name)
     ]
 
 
@@ -149,7 +151,7 @@ def _row_is_stale(session: SessionState) -> bool:
 
 
 def _open_keys(session: SessionState) -> list[str] | None:
-    """Of its open calls on objects. None while a replay or a commit may show that it had more."""
+    """Of its open calls on sandboxes. None while a replay or a commit may show that it had more."""
     tree = session.tree
     if session.state in _AT_REST and not session.waking:
         return []
@@ -159,7 +161,7 @@ def _open_keys(session: SessionState) -> list[str] | None:
         agent.key(".", index)
         for agent in tree.live.values()
         for index, future in agent.futures.items()
-        if future.call.object is not None
+        if future.call.kind in (CallKind.TOOL, CallKind.METHOD)
     ]
 
 

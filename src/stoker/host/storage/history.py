@@ -407,6 +407,8 @@ class History(Struct):
     def apply(self, record: Record) -> Entry | None:
         """Add a committed record. Returns the journal entry that it makes, if any."""
         if type(record) is Entry:
+            for file in record.holds.files if record.holds else ():
+                self._keep(Kept(file.name, file.manifest, (file.layer,), at=record.at))
             return self._save(record) if record.state_version else self._journal(record)
         match record:
             case EventEmitted(agent, index, fingerprint, at, value, schema):

@@ -1,0 +1,40 @@
+# Files by reference
+
+## The problem
+
+A screenshot of 1.5 MB went through the journal, the worker's pipe and the chat as base64. So a chat ended at its 23rd, each waking read them all again, and a session that took results of 4 MB was full after 64. The gateway refused a request at its 12th.
+
+## The design
+
+A `stoker.File` is [a kept name](checkpoints.md) whose manifest holds one file. So uploads, downloads, quotas, sweeps, moves and backups needed nothing new.
+
+**A tool's file commits in its call's entry** (`Holds.files`). The worker hands the bytes to its node with the result. The node stores them, and only then reports the result. A separate `Kept` record ahead of the entry would have needed no new field. But a cancelled call would then leave a name that its agent never learns, and a result that is delivered twice would name its blobs twice.
+
+**`File.save` and `File.read` are not async.** A tool that is a plain `def` cannot await, and its worker reads nothing from its node while it runs. So the files among a call's arguments are fetched before it starts, and those that it saves are stored after it ends. The price is a limit of 30 MiB each way, so that a result with its value, its snapshot and its files fits one frame.
+
+**The host turns names into manifests,** from its own session's history, each time that it sends a step. No value holds a blob's name, so a forged `File` can reach only what its session keeps anyway. In a message a file is the object `{"$file": NAME, ...}`, in the place of a string. Text cannot forge that, since JSON escapes its quotes. The host searches only the messages that a chat has gained since its last call.
+
+**A future is a file by its type, and not by its JSON.** Otherwise any tool that passes on a dict from the web could attach one of the session's files.
+
+**The node fills the messages in before the driver sees the step** (`control/attaching.py`). My first version did it at each of the driver's five calls of the engine. Any new call would have sent the marker to a server. A chat with files is never warmed, for the same reason.
+
+**The gateway has no references.** Its client sends every image with every request, and an unkeyed request is stored nowhere. So its limit simply rose to what one frame carries.
+
+## Figures
+
+These are single runs of real processes, on four cores of a busy machine, with a model that answers at once.
+
+| | Before | Now |
+|---|---|---|
+| A chat that takes a screenshot of 1.5 MB at each turn | `TooLarge` at the 23rd | The 10th turn took 0.27 s, and the 40th 0.86 s |
+| The same through `/v1/messages` | 413 at the 12th | 0.26 s, and 0.75 s |
+| An agent that never restarts, with results of 4 MB | Full after 256 MiB | 78 results as files, 312 MB |
+
+The time grows because the server is sent every image again, which is 80 MB at the 40th.
+
+## What is left
+
+- A gateway request with an idempotency key is a stored message, and may have only 16 MiB. Its images could become files.
+- A result that an agent reads is still in its journal, which may have 256 MiB. A replay needs it, so that limit also bounds the time to wake.
+- The policy sizes a prompt by its bytes, which leave its files out. It learns the true size from the first reply.
+- A framework's own image types are not turned into files, and an MCP tool's images are still not shown.

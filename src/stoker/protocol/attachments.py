@@ -1,0 +1,62 @@
+"""How a call names the files that it needs. See journal/files-by-reference.md.
+
+A message or an argument holds only a file's name. The host looks that up among its own session's
+names, and the node that runs the call fetches the bytes.
+"""
+
+import re
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+KEY = "$file"
+MARK = b'"$file"'
+"""No text can hold this, since JSON escapes the quotes within a string."""
+OF_A_FILE = b'"media_type"'
+"""Arguments that hold a `stoker.File` have this key."""
+_NAME = re.compile(rb'"name"\s*:\s*"([\w.:-]{1,128})"')
+_TEXT_TYPES = re.compile(r"text/.*|application/(.*\+)?(json|xml|yaml|toml|x-ndjson)", re.I)
+
+Manifests = dict[str, str]
+"""The manifest under each name. It is empty if the session has no such name."""
+
+
+class Attachment(msgspec.Struct, frozen=True):
+    """In a message, it stands for a string: the file's text, or else a `data:` URL."""
+
+    name: str = msgspec.field(name=KEY)
+    session: str
+    media_type: str
+
+    @property
+    def is_text(self) -> bool:
+        return bool(_TEXT_TYPES.fullmatch(self.media_type.partition(";")[0].strip()))
+
+
+def replacing(message: bytes, replace: Callable[[Attachment], Any]) -> Any:
+    """Decode a message, with what `replace` gives in the place of each attachment."""
+
+    def walk(value: Any) -> Any:
+        if type(value) is list:
+            return [*map(walk, value)]
+        if type(value) is not dict:
+            return value
+        try:
+            attachment = msgspec.convert(value, Attachment)
+        except msgspec.ValidationError:
+            return {key: walk(each) for key, each in value.items()}
+        return replace(attachment)
+
+    return walk(msgspec.json.decode(message))
+
+
+def attachments_in(message: bytes) -> list[Attachment]:
+    found: list[Attachment] = []
+    replacing(message, found.append)
+    return found
+
+
+def names_in(args: bytes) -> list[str]:
+    """Those of the files among a call's arguments, and perhaps other strings."""
+    return [name.decode() for name in _NAME.findall(args)]
