@@ -190,17 +190,22 @@ class RemoteFrames:
         self._connections: dict[bool, _Connection] = {}
 
     def send(self, request: FrameRequest, reply: Reply) -> None:
-        loop, is_read = asyncio.get_running_loop(), isinstance(request, ReadPieces | CopyFrames)
-        connection = self._connections.get(is_read)
-        quiet_s = loop.time() - connection.heard_s if connection else inf
-        if connection and connection.waiting and quiet_s > _SILENCE_S:
-            connection.end(f"{self.name} has fallen silent")
-        if connection is None or (connection.trouble and quiet_s > _RECONNECT_S):
-            connection = self._connections[is_read] = _Connection(self._port)
+        if not self._connections:
+            self._connection(is_read=True)  # So that a takeover need not wait for a handshake.
+        connection = self._connection(isinstance(request, ReadPieces | CopyFrames))
         if connection.trouble or connection.backlog_bytes > BACKLOG_BYTES_MAX:
             reply(FrameAnswer(connection.trouble or f"{self.name} has fallen behind"))
         else:
             connection.send(request, reply)
+
+    def _connection(self, is_read: bool) -> _Connection:
+        connection = self._connections.get(is_read)
+        quiet_s = asyncio.get_running_loop().time() - connection.heard_s if connection else inf
+        if connection and connection.waiting and quiet_s > _SILENCE_S:
+            connection.end(f"{self.name} has fallen silent")
+        if connection is None or (connection.trouble and quiet_s > _RECONNECT_S):
+            connection = self._connections[is_read] = _Connection(self._port)
+        return connection
 
     async def close(self) -> None:
         """End every request and connection. It can be used again."""

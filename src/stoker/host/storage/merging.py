@@ -37,7 +37,7 @@ async def read_tips(ledger: Ledger, sources: Mapping[int, Sources]) -> dict[str,
     """Call it after the sources were read."""
     if not any(each.spans for each in sources.values()):
         return {}
-    return tips_in((await ledger.read([Range.prefix(TIPS)]))[0])
+    return tips_in((await ledger.txn([], [], [Range.prefix(TIPS)])).reads[0])  # One round trip.
 
 
 def with_ends(sources: Mapping[int, Sources], tips: Mapping[str, int]) -> dict[int, ShardSources]:
