@@ -8,7 +8,6 @@ import pytest
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.host.moving import transfer
-from stoker.host.shards.contents import Contents
 from stoker.host.shards.frames import copy_sealed_to_keys
 from stoker.host.storage.merging import read_whole
 from stoker.host.storage.records import log_prefix
@@ -29,7 +28,7 @@ async def damage(c, patch):
     def unreadable(*_):
         raise ValueError("damage")
 
-    patch.setattr(Contents, "sort", unreadable)
+    patch.setattr("stoker.host.storage.chunks.read_log", unreadable)
     await crash_hosts(c)
 
 
