@@ -144,6 +144,9 @@ class ClusterConfig(_Table, kw_only=True):
     """How long a session may wait for a message before it is closed."""
     commit_every_ms: float = 10.0
     """The tick on which busy hosts commit. A longer one saves CPU, and adds to each step."""
+    stream_unwatched: bool = True
+    """Calls are streamed while nobody watches, so that a viewer who comes later sees them from
+    their start. Turn it off to spare the engines and model nodes in a fleet that has no viewers."""
     frame_log: bool = False
     """Hosts write steps' records to the members' disks, and only a tip to etcd, whose file then
     stays small enough for a member to return under load. It is off until that has been shown on

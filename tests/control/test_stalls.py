@@ -157,15 +157,14 @@ def on_fleet(size, main, slots=8):
         fleet = Fleet()
         fleet.requests, fleet.says = [], []
         servers = [[InstanceConfig(name=f"m{n}", pool="model", slots=slots)] for n in range(size)]
-        config = sim.layout("stalls", servers, hosts=1, shards=1)
+        # A stream shows progress, and these tests are about requests that are silent.
+        config = sim.layout("stalls", servers, hosts=1, shards=1, stream_unwatched=False)
         async with sim.SimCluster(config, app, fleet.add, 0) as cluster, asyncio.timeout(20_000):
             fleet.client = cluster.client(timeout_s=600)
             await asyncio.sleep(3)
             await main(fleet)
 
-    # A stream shows progress, and these tests are about requests that are silent.
-    with patch("stoker.host.core.live.GUESSES_MAX", 0):
-        sim.run(run())
+    sim.run(run())
 
 
 @pytest.mark.parametrize("sign_s", [inf, 0.0], ids=["silent", "gives signs"])

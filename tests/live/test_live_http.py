@@ -53,6 +53,19 @@ async def test_a_stream_resumes_from_the_id_of_its_last_piece(rig):
     assert joined(pieces) == text_of(40, 3) and len(pieces) > 1 and event["replaces"] == ["0.1"]
 
 
+async def test_a_stream_that_broke_before_any_text_is_resumed_with_what_it_missed(rig):
+    async with AsyncClient(rig.url) as client, aiohttp.ClientSession(rig.url) as http:
+        session = await client.open("printer", {"lines": 3, "width": 3}, id="s")
+        async with http.get("/v1/sessions/s/stream?tokens=1") as response:
+            comment, id = (await response.content.readuntil(b"\n\n")).decode().split("\nid: ")
+        await session.send(1)
+        await session.next_event()
+        headers = {"Last-Event-ID": id.strip()}
+        async with http.get("/v1/sessions/s/stream?tokens=1", headers=headers) as response:
+            frame = await response.content.readuntil(b"\n\n")
+    assert comment == ":" and json.loads(frame.partition(b"data: ")[2])["text"] == text_of(3, 3)
+
+
 async def test_the_client_gets_each_word_once_though_its_connections_break(rig):
     proxy, pieces = Proxy(), []
     async with AsyncClient(await proxy.start(rig, rig.url)) as client:

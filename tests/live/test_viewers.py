@@ -13,7 +13,7 @@ from stoker.protocol import requests as rq
 from tests.cells.test_tokens import OPERATORS, endings, send
 from tests.host.rig import crash_hosts
 from tests.host.test_deposed import id_on
-from tests.live.rig import WORD_S, Viewer, go_unwatched, reply_to, simulated
+from tests.live.rig import WORD_S, Viewer, reply_to, simulated
 
 MIXED = [[40, 6, 60, 3, 30], [100, 30], [5] * 20]
 
@@ -59,67 +59,49 @@ async def test_a_late_viewer_gets_the_calls_under_way_from_their_start(c):
     assert sorted(viewer.texts.values()) == viewer.event.value[1:] and len(c.requests) == 3
 
 
+@pytest.mark.parametrize("quiet_s", [0, 700])
+@pytest.mark.parametrize("calls", [1, 40])
 @simulated(hosts=1)
-async def test_a_tenant_with_no_viewers_soon_stops_paying_for_streams(c, monkeypatch):
-    monkeypatch.setattr(live, "TENANT_WATCHES_S", live.ENDED_S + 10)
-
-    async def is_streamed(tenant):
-        session = await c.user.open("team", {"counts": [[2]]}, tenant=tenant)
-        await session.send(True)
-        await session.next_event()
-        return c.requests[-1][1].on_text is not None
-
-    assert await is_streamed("ann") and await is_streamed("bob")
-    await asyncio.sleep(live.TENANT_WATCHES_S)
-    await c.user.open("team", {"counts": []}, tenant="ann", stream=True)
-    assert await is_streamed("ann") and not await is_streamed("bob")
-    await asyncio.sleep(live.TENANT_WATCHES_S + 1)
-    assert not await is_streamed("ann") and not c.hosts["host-0"]._rt.live.audiences
-
-
-@simulated(hosts=1)
-async def test_a_new_tenants_first_viewer_sees_a_reply_that_began_unwatched(c):
-    session = await c.user.open("team", {"counts": [[400]]})
+async def test_a_first_viewer_sees_the_replies_that_began_unwatched(c, quiet_s, calls):
+    session = await c.user.open("team", {"counts": [[100]] * calls})
     await session.send(True)
-    await asyncio.sleep(10)
+    await session.next_event()
+    await asyncio.sleep(quiet_s)
+    await session.send(True)
+    await asyncio.sleep(2)
+    running = len(c.requests) - calls
     viewer = Viewer(session)
     await asyncio.sleep(0.2)
-    assert viewer.texts["0.1.0"].startswith("m0-0-0 ")
+    assert len(viewer.texts) == running and running >= min(calls, 33)
     await viewer.has_every_word_once()
-    assert len(c.requests) == 1
+    assert len(c.requests) == 2 * calls
 
 
-@simulated(hosts=1)
-async def test_a_reply_that_was_not_streamed_comes_whole_and_is_not_made_again(c, monkeypatch):
-    monkeypatch.setattr(live, "TENANT_WATCHES_S", 10)
-    await go_unwatched(c)
+@simulated(hosts=1, stream_unwatched=False)
+async def test_a_reply_that_was_not_streamed_comes_whole_and_is_not_made_again(c):
     session = await c.user.open("team", {"counts": [[60]]})
     await session.send(True)
     await asyncio.sleep(1)
     await Viewer(session).has_every_word_once()
-    assert len(c.requests) == 2 and c.requests[-1][1].on_text is None
+    assert [completion.on_text for _, completion in c.requests] == [None]
 
 
-@simulated(hosts=1)
-async def test_few_calls_are_streamed_for_a_tenant_that_has_had_no_viewer(c, monkeypatch):
-    monkeypatch.setattr(live, "GUESSES_MAX", 3)
-    session = await c.user.open("team", {"counts": [[5]] * 8})
-    for _ in range(2):
-        await session.send(True)
-        await session.next_event()
-    assert sum(completion.on_text is not None for _, completion in c.requests) == 2 * 3
-
-
-@simulated(hosts=3)
-async def test_a_session_that_expects_a_viewer_is_streamed_for_as_long_as_it_works(c, monkeypatch):
-    monkeypatch.setattr(live, "TENANT_WATCHES_S", 10)
-    words = int((live.TENANT_WATCHES_S + 10) / WORD_S)
-    session = await c.user.open("team", {"counts": [[words, 400]]})
+@simulated(hosts=3, stream_unwatched=False)
+async def test_a_session_that_expects_a_viewer_is_streamed_for_as_long_as_it_works(c):
+    session = await c.user.open("team", {"counts": [[int(50 / WORD_S), 400]]})
     await session.send(True, stream=True)
-    await asyncio.sleep(live.TENANT_WATCHES_S + 20)
+    await asyncio.sleep(60)
     viewer = Viewer(session)
     await asyncio.sleep(0.2)
     assert viewer.texts["0.1.1"].startswith("m0-1-0 ") and len(c.requests) == 2
+
+
+@simulated(hosts=1)
+async def test_a_session_that_nobody_watches_leaves_no_text_on_its_host(c):
+    session = await c.user.open("team", {"counts": [[5, 5]]})
+    await session.send(True)
+    await session.next_event()
+    assert not c.hosts["host-0"]._rt.live.audiences
 
 
 @simulated(hosts=3)
@@ -135,8 +117,7 @@ async def test_each_viewer_chooses_its_agents(c):
 
 @simulated(hosts=3)
 async def test_a_late_viewer_gets_a_tools_output_from_its_start(c):
-    session = await c.user.open("builder", {"lines": 100}, stream=True)
-    await asyncio.sleep(2 * live.LINGER_S)
+    session = await c.user.open("builder", {"lines": 100})
     await session.send(True)
     await asyncio.sleep(2)
     await (viewer := Viewer(session)).task

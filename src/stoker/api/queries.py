@@ -29,7 +29,10 @@ TextCursor = Annotated[
     str,
     Meta(
         description="The live text already seen: what follows the third `@` of the last `id`.",
-        pattern=_whole("[0-9a-f]{1,20}(,([0-9]{1,12}[.])+[0-9]{1,12}:[0-9]{1,15}:[0-9a-f]{1,8})*|"),
+        pattern=_whole(
+            "[0-9a-f]{1,20}-[0-9a-f]{1,16}"
+            "(,([0-9]{1,12}[.])+[0-9]{1,12}:[0-9]{1,15}:[0-9a-f]{1,8})*|"
+        ),
     ),
 ]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_MAX_S, description="How long to wait for news.")]

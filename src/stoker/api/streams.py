@@ -131,9 +131,9 @@ class FrameWriter:
     def encode_text(self, pieces: list[Provisional], cursor: str) -> bytes:
         if len(cursor) > CURSOR_CHARS_MAX:
             cursor = cursor[:CURSOR_CHARS_MAX].rpartition(",")[0]
-        self._text = b"@" + cursor.encode()
-        if not pieces:
-            return b""
+        is_first, self._text = not self._text, b"@" + cursor.encode()
+        if not pieces:  # Without any cursor, a viewer who reconnects would pass for a new one.
+            return b":\nid: %b%b\n\n" % (self._event, self._text) if is_first else b""
         last = b"%b%b%b\ndata: %b\n\n" % (_LAST_PIECE, self._event, self._text, _encode(pieces[-1]))
         if len(pieces) == 1:
             return last
@@ -157,6 +157,7 @@ class EventStreamDecoder:
             chunk = bytes(self._buffer[: end + 2])
             del self._buffer[: end + 2]
         items: list[StreamItem] = []
+        item: StreamItem | None
         for frame in chunk.split(b"\n\n")[:-1]:
             if frame.startswith(_PIECE):
                 self._pieces.append(_decode_piece(frame[len(_PIECE) :]))
@@ -166,13 +167,12 @@ class EventStreamDecoder:
                 item = _decode_piece(data)
             else:
                 fields = dict(line.partition(b": ")[::2] for line in frame.split(b"\n"))
-                if (decode := _DECODERS.get(fields.get(b"event", b""))) is None:
-                    continue
-                id, item = fields.get(b"id", b""), decode(fields[b"data"])
-            if self._pieces:
+                decode, id = _DECODERS.get(fields.get(b"event", b"")), fields.get(b"id", b"")
+                item = decode and decode(fields[b"data"])
+            if item is not None:
                 items += self._pieces
+                items.append(item)
                 self._pieces.clear()
-            items.append(item)
             if len(parts := id.split(b"@")) > 3:
                 items.append(TextCursor(parts[3].decode()))
         return items

@@ -167,7 +167,7 @@ class AsyncClient(OperatorMethods):
 
         A full cluster is waited for in line. With `wait=False` it raises `Refused` instead: keep
         the place by calling again with the same `id` and the error's `ticket`.
-        `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
+        `stream` says that a viewer is coming, which matters only if `stream_unwatched` is off.
         In a `group`, such as one user's, its id becomes `GROUP,ID`. `list` selects by that and by
         `labels`. With `keep` it never expires.
         """

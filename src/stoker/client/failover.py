@@ -31,6 +31,8 @@ from stoker.protocol.requests import ReadEvents
 RETRY_MIN_S = 1.5
 """What a retry is given, however little is left of the request's time."""
 BACKOFF_MAX_S = 0.5
+FIRST_REQUESTS = 8
+"""A new client makes so many at one host. It may be brief, and each host costs it a handshake."""
 RETRIES_PER_TICK = 50
 EXPLAIN_AFTER_S = 5.0
 EXPLAIN_EVERY_S = 60.0
@@ -149,6 +151,8 @@ class Failover:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._pid = 0
         self._explained_s = -math.inf
+        self._chosen: list[KnownHost] = []
+        """For its first requests."""
 
     def explain(self, wait_s: float, reason: str) -> None:
         """Log a host's reason for a long wait, which the caller would otherwise never see."""
@@ -245,6 +249,10 @@ class Failover:
         for host in usable if session else ():
             if host.link.owns(session):
                 return host
+        if usable and len(self._chosen) < FIRST_REQUESTS:
+            stays = self._chosen and self._chosen[-1] in usable
+            self._chosen.append(self._chosen[-1] if stays else self._rng.choice(usable))
+            return self._chosen[-1]
         if usable:
             return self._rng.choice(usable)
         # No other host is ready, as in a takeover. One that answers is better than a silent one.
@@ -262,7 +270,7 @@ class Failover:
                 "for each loop, or share a Client"
             )
         self._loop, self._pid = loop, os.getpid()
-        self._hosts = [KnownHost(host.link) for host in self._hosts]
+        self._hosts = [KnownHost(host.link).share_signs() for host in self._hosts]
         self._retries, self._watcher = _Retries(), None
         for closing in [host.link.close() for host in self._hosts]:
             await closing

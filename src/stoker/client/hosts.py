@@ -9,6 +9,7 @@ import asyncio
 import weakref
 from collections.abc import Awaitable
 from contextlib import suppress
+from dataclasses import dataclass
 from math import inf
 from typing import TypeVar
 
@@ -29,9 +30,6 @@ FLOWING_TICKS = 4
 ATTEMPT_S = 30.0
 """A request that a live host has held this long past its own wait is tried again."""
 _OVERDUE_TICKS = 8
-
-_READY_S = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, float]]()
-"""When each URL last told some client's probe that it was ready."""
 
 T = TypeVar("T")
 
@@ -73,6 +71,19 @@ class Attempt:
             self.timeout.reschedule(when_s)
 
 
+@dataclass(slots=True)
+class _Signs:
+    """What all the clients of one event loop know of one URL. A probe may need a handshake, and
+    thousands of those would be what keeps a busy host from answering."""
+
+    heard_s: float = -inf
+    probed_s: float = -inf
+    """When the last probe began."""
+
+
+_SIGNS = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, _Signs]]()
+
+
 class KnownHost:
     def __init__(self, link: HostLink) -> None:
         self.link = link
@@ -90,6 +101,13 @@ class KnownHost:
         self.long: dict[Attempt, None] = {}
         """The tries that have many bytes to move."""
         self.probe: asyncio.Task[None] | None = None
+        self._signs = _Signs()
+
+    def share_signs(self) -> "KnownHost":
+        if isinstance(self.link, HttpLink):
+            of_loop = _SIGNS.setdefault(asyncio.get_running_loop(), {})
+            self._signs = of_loop.setdefault(self.link.name, self._signs)
+        return self
 
     async def make(self, attempt: Attempt, trying: Awaitable[T]) -> T:
         outer = TRANSFER.set(attempt.transfer)
@@ -110,6 +128,7 @@ class KnownHost:
             except ValueError:  # The collector closes a coroutine in any context.
                 pass
         self._hear()
+        self._signs.heard_s = _now()
         return answer
 
     def tick(self, silent_ticks: int) -> None:
@@ -118,6 +137,8 @@ class KnownHost:
             self._hear()
             return
         self.quiet_ticks += 1
+        if self.usable and self.quiet_ticks > 1 and _now() - self._signs.heard_s < TICK_S:
+            self._hear()
         self._watch_transfers()
         if not self.ticks % _OVERDUE_TICKS:
             for attempt in self.attempts:
@@ -134,9 +155,8 @@ class KnownHost:
                     attempt.cut_at(0)
         due = self.quiet_ticks >= PROBE_TICKS or not self.usable
         if due and (self.probe is None or self.probe.done()):
-            if self.usable and _now() - self._ready_s.get(self.link.name, -inf) < TICK_S:
-                self._hear()
-            else:
+            if not self.usable or _now() - self._signs.probed_s >= TICK_S:
+                self._signs.probed_s = _now()
                 self.probe = asyncio.create_task(self._probe())
 
     def abandon(self) -> None:
@@ -163,12 +183,8 @@ class KnownHost:
             self.usable = await self.link.probe()
             self.lost = False
             self._hear()
-            if self.usable and isinstance(self.link, HttpLink):
-                self._ready_s[self.link.name] = _now()
-
-    @property
-    def _ready_s(self) -> dict[str, float]:
-        return _READY_S.setdefault(asyncio.get_running_loop(), {})
+            if self.usable:
+                self._signs.heard_s = _now()
 
 
 def _now() -> float:

@@ -13,9 +13,6 @@ from stoker.bench.planning.scenario import Scenario
 from stoker.client import AsyncClient
 from stoker.config import ClusterConfig, TenantConfig
 
-_ONE_HOST_S = 2.0
-"""How long a viewer keeps to a host that does not serve it, in a run with faults."""
-
 
 def tenant_token(operator_token: str, tenant: str) -> str:
     """Derived, so that no load generator has to be sent thousands."""
@@ -46,7 +43,7 @@ class Clients:
         self._token = token
         self._ssl = ssl
         self._tenants_have_tokens = tenants_have_tokens
-        self._one_host_s = _ONE_HOST_S if hosts_fail else None
+        self._hosts_fail = hosts_fail
         self._open: dict[object, AsyncClient] = {}
         self._users: Counter[object] = Counter()
 
@@ -57,15 +54,19 @@ class Clients:
 
     @asynccontextmanager
     async def of(self, tenant: str, at_one_host: bool = False) -> AsyncIterator[AsyncClient]:
-        """One host is drawn at random, as by a load balancer. Its client gives up if it is lost."""
+        """One host is drawn at random, as by a load balancer. Where hosts fail, a client of its own
+        draws it, and can resume at another as a browser does."""
         if not (self.urls and (at_one_host or self._tenants_have_tokens)):
             yield self.shared
             return
         token = self.token_of(tenant)
-        urls = (SystemRandom().choice(self.urls),) if at_one_host else self.urls
-        if (key := (token, urls, at_one_host)) not in self._open:
-            timeout_s = self._one_host_s if at_one_host else None
-            self._open[key] = AsyncClient(urls, token=token, timeout_s=timeout_s, ssl=self._ssl)
+        urls, owner = self.urls, None
+        if at_one_host and self._hosts_fail:
+            owner = object()
+        elif at_one_host:
+            urls = (SystemRandom().choice(urls),)
+        if (key := (token, urls, owner)) not in self._open:
+            self._open[key] = AsyncClient(urls, token=token, timeout_s=None, ssl=self._ssl)
         self._users[key] += 1
         try:
             yield self._open[key]

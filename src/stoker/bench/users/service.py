@@ -1,7 +1,7 @@
 """Stoker as the users see it: through the public client."""
 
 from collections.abc import AsyncIterator
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import aclosing, asynccontextmanager
 
 from aiohttp import ClientSession
 
@@ -15,7 +15,7 @@ from stoker.bench.users.viewer import Viewer
 from stoker.bench.workload.app import TurnAnswer
 from stoker.client import AsyncClient, AsyncSession, Provisional
 from stoker.client.errors import InDoubt
-from stoker.errors import NotFound, StokerError, Unavailable
+from stoker.errors import NotFound, StokerError
 
 
 class StokerService:
@@ -103,10 +103,7 @@ class _Visit:
     async def _watch(self, turn: TurnWork, viewer: Viewer) -> str:
         answer = None
         try:
-            while answer is None:
-                with suppress(Unavailable):  # Its host is lost, so it goes to another.
-                    answer = await self._follow(turn, viewer)
-            return answer
+            return (answer := await self._follow(turn, viewer))
         finally:
             viewer.close(answered=answer is not None)
 

@@ -33,13 +33,15 @@ class Viewer:
         self._replies: dict[str, _Reply] = {}
 
     def show(self, piece: Provisional) -> None:
-        if piece.tool or piece.label not in self.labels:
-            return
         reply = self._replies.get(piece.future)
+        # A piece from a journal has only its agent's label, and the planner's is its calls' own.
+        label = piece.label or agent_label(0)
+        if piece.tool or label not in self.labels:
+            return
         if reply is None or not piece.offset:
             if not self._replies:
                 self._kit.record_visit(Seen.FIRST_TEXT, self._step)
-            reply = self._replies[piece.future] = _Reply(piece.label)
+            reply = self._replies[piece.future] = _Reply(label)
         if piece.offset != reply.offset:
             reply.hash.update(b"a piece is missing, or came twice")
         text, call = piece.text, piece.tool_call

@@ -204,8 +204,6 @@ class Watch(Struct):
     """A viewer of live text has come (1) or left (-1). The session need not be in memory."""
 
     uid: str
-    tenant: str
-    """Empty for a gateway's session."""
     agents: tuple[str, ...]
     change: int
     session: SessionState | None = None

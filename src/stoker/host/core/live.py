@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import takewhile
 from math import inf
+from typing import NamedTuple
 
 from msgspec import json
 
@@ -25,18 +26,17 @@ from stoker.protocol.steps import Follow, Tokens
 EVERY_AGENT = ""
 LINGER_S = 5.0
 """A viewer's choice outlasts its request by this long, which covers the time until its next."""
-TENANT_WATCHES_S = 600.0
-"""A reply can be shown from its start only if it is streamed from its start. So a tenant's calls
-are streamed for this long after its last viewer, and after its first call on this host."""
-GUESSES_MAX = 32
-"""The most streams at once for tenants that have had no viewer yet. Without this, a fleet that
-nobody watches would pay for streams just after each deploy, when it has the least to spare."""
 ENDED_S = 30.0
 """The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
-UNSENT_S = 1.0
-"""An owner that stops may not have pushed the ends of the replies of its last moments."""
+UNSENT_S = 5.0
+"""A viewer may lack the replies of an owner's last moments, or be this slow to notice its loss."""
 ASK_AGAIN_S = 0.2
 _STIRRED = TextStirred()
+
+
+class PastReply(NamedTuple):
+    at: float
+    value: bytes
 
 
 @dataclass(slots=True, eq=False)
@@ -77,7 +77,7 @@ class Audience:
     ended: deque[LiveCall] = field(default_factory=deque)
     early: dict[str, tuple[int, LiveText]] = field(default_factory=dict)
     """The attempts and texts of the calls that have yet to be replayed here, by future."""
-    inherited: dict[str, bytes] = field(default_factory=dict)
+    inherited: dict[str, PastReply] = field(default_factory=dict)
     """The replies that the last owner committed just before it stopped, by future."""
     taken_over_s: float = 0.0
     """When either of those two was last added to."""
@@ -91,13 +91,13 @@ class LiveTexts:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self._state = state
         self._outbox = outbox
+        self._streams_all = state.config.stream_unwatched
         self.audiences: dict[str, Audience] = {}
         """By their sessions' uids."""
         self.stirred: dict[Audience, None] = {}
         """Those whose viewers have text to come. The shell takes them."""
-        self._tenants_until_s: dict[str, float] = {}
-        self._first_calls_s: dict[str, float] = {}
-        self._guesses: set[StepState] = set()
+        self._recovered_s = -inf
+        """When it last took over a session that had just been at work."""
         self._asked_s: dict[LiveCall, float] = {}
         """The calls whose controllers have yet to answer a `Follow`."""
         self._expiries = deque[tuple[float, Audience, LiveCall | None]]()
@@ -108,12 +108,10 @@ class LiveTexts:
 
     # From viewers
 
-    def on_viewer(self, uid: str, tenant: str, agents: tuple[str, ...], change: int) -> bool:
+    def on_viewer(self, uid: str, agents: tuple[str, ...], change: int) -> bool:
         """A viewer has come (1), has left (-1), or is expected (0). Returns whether some agent is
-        watched that was not. A gateway's sessions give no `tenant`: nobody joins those late."""
+        watched that was not."""
         now, audience, is_new = self._state.now, self._audience(uid), False
-        if tenant:
-            self._tenants_until_s[tenant] = now + TENANT_WATCHES_S
         for name in agents or (EVERY_AGENT,):
             is_new |= not audience.wants(name, now)
             if count := audience.viewers.pop(name, 0) + change:
@@ -133,15 +131,15 @@ class LiveTexts:
     # From the dispatch
 
     def on_sending(self, step: StepState) -> tuple[bool, bool]:
-        """Whether to stream the attempt, and whether it is watched."""
-        if not (step.chat or self._tenants_until_s or self.audiences):
-            return False, False
-        if (caller := step.session.caller) is not None:
+        """Whether to stream the attempt, and whether it is watched. A reply can be shown from its
+        start only if it is streamed from its start. Nobody joins a gateway's call late."""
+        session = step.session
+        if (caller := session.caller) is not None:
             return (caller.on_piece is not None,) * 2
         if self.audiences and (call := self._call(step)):
             self._asked_s.pop(call, None)
             return True, True
-        return self._may_be_watched(step.session) or self._guess(step), False
+        return (self._streams_all or session.was_watched) and not session.is_gateway, False
 
     def follow(self, step: StepState) -> None:
         """Ask for the text of a step that is under way, if it is watched and has not been."""
@@ -175,7 +173,7 @@ class LiveTexts:
         uid, _, future = tokens.key.partition("/")
         position = tokens.offset, tokens.digest
         if tokens.is_oldest:
-            self.on_viewer(uid, "", (future.rpartition(".")[0],), 0)
+            self.on_viewer(uid, (future.rpartition(".")[0],), 0)
             self.audiences[uid].early[future] = tokens.attempt, LiveText(position)
             self.audiences[uid].taken_over_s = self._state.now
         audience = self.audiences.get(uid)
@@ -187,14 +185,13 @@ class LiveTexts:
         if not (step.chat or self.audiences):
             return
         session, result = step.session, step.result
-        self._guesses.discard(step)
         audience = self.audiences.get(session.uid)
         call = audience.calls.get(_future_of(step)) if audience else None
         if audience and call and call.step is step:
             del audience.calls[call.future]
             self._asked_s.pop(call, None)
             call.step = None
-        elif step.chat and (not step.sends or self._may_be_watched(session)):
+        elif step.chat and (not step.sends or self._may_return(session)):
             call = _new_call(step)  # An earlier owner's viewers may have yet to find this one.
         else:
             return
@@ -213,14 +210,10 @@ class LiveTexts:
 
     def on_recovered(self, history: History) -> None:
         """Their agents may end, and so drop their journals, before the viewers are back."""
-        since, replies = history.updated_at - UNSENT_S, {}
-        if since < self._state.wall - ENDED_S:
+        if history.updated_at < self._state.wall - ENDED_S:
             return
-        for path, journal in history.journals.items():
-            for entry in takewhile(lambda entry: entry.at >= since, reversed(journal)):
-                if entry.status is OK and entry.finish_reason:
-                    replies[f"{path}.{entry.index}"] = bytes(entry.value)
-        if replies:
+        self._recovered_s = self._state.now
+        if replies := recent_replies(history, history.updated_at - UNSENT_S):
             self._keep(audience := self._audience(history.opened.uid), None)
             audience.inherited, audience.taken_over_s = replies, self._state.now
 
@@ -266,21 +259,10 @@ class LiveTexts:
 
     # The books
 
-    def _may_be_watched(self, session: SessionState) -> bool:
-        if not self._tenants_until_s:
-            return False
-        watches = self._tenants_until_s.get(session.tenant, -inf) > self._state.now
-        return (watches or session.was_watched) and not session.is_gateway
-
-    def _guess(self, step: StepState) -> bool:
-        """Whether to stream it in case its tenant turns out to have viewers."""
-        if step.chat is None or step.session.is_gateway:
-            return False
-        now = self._state.now
-        is_new = now < self._first_calls_s.setdefault(step.session.tenant, now) + TENANT_WATCHES_S
-        if is_new and len(self._guesses) < GUESSES_MAX:
-            self._guesses.add(step)
-        return step in self._guesses
+    def _may_return(self, session: SessionState) -> bool:
+        """Whether it may have a viewer who is reconnecting."""
+        is_new_here = self._state.now < self._recovered_s + ENDED_S
+        return (session.was_watched or is_new_here) and not session.is_gateway
 
     def _audience(self, uid: str) -> Audience:
         if (audience := self.audiences.get(uid)) is None:
@@ -322,6 +304,16 @@ class LiveTexts:
             if not self.stirred:
                 self._outbox.append(_STIRRED)
             self.stirred[audience] = None
+
+
+def recent_replies(history: History, since: float) -> dict[str, PastReply]:
+    """By future, the models' replies in the journals of the agents that have not ended."""
+    return {
+        f"{path}.{entry.index}": PastReply(entry.at, bytes(entry.value))
+        for path, journal in history.journals.items()
+        for entry in takewhile(lambda entry: entry.at >= since, reversed(journal))
+        if entry.status is OK and entry.finish_reason
+    }
 
 
 def _future_of(step: StepState) -> str:

@@ -319,17 +319,12 @@ class HostCore:
                 self.outbox.append(Show(caller, tokens))
 
     def _on_listen(self, event: ev.Listen) -> None:
-        session = event.session
-        tenant = "" if session.is_gateway else session.tenant
-        self._on_watch(ev.Watch(session.uid, tenant, (), 0, session))
+        self._on_watch(ev.Watch(event.session.uid, (), 0, event.session))
 
     def _on_watch(self, event: ev.Watch) -> None:
         if event.session:
             event.session.was_watched = True
-        if (
-            self.live.on_viewer(event.uid, event.tenant, event.agents, event.change)
-            and event.session
-        ):
+        if self.live.on_viewer(event.uid, event.agents, event.change) and event.session:
             self.live.follow_steps(event.session)
 
     def _on_membership(self, event: ev.MembershipChanged) -> None:

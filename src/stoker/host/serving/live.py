@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import count, islice, takewhile
+from typing import cast
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
@@ -17,7 +18,7 @@ from xxhash import xxh3_64_intdigest
 from stoker.context import NodeContext
 from stoker.errors import Unauthorized, Unavailable
 from stoker.host.core import events
-from stoker.host.core.live import Audience, LiveCall
+from stoker.host.core.live import ENDED_S, Audience, LiveCall, PastReply, recent_replies
 from stoker.host.core.state import SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
@@ -41,28 +42,38 @@ VIEWERS_AT_ONCE = 64
 class Follower:
     """One waiting poll, and how much its viewer has of each call.
 
-    As a cursor that is `SINCE,FUTURE:OFFSET:CHECKSUM,...`. The viewer has all of the calls whose
-    ends have numbers up to `SINCE`, and these starts of the others."""
+    As a cursor that is `SINCE-TIME,FUTURE:OFFSET:CHECKSUM,...`. The viewer has all of the calls
+    whose ends have numbers up to `SINCE`, and these starts of the others. The numbers mean little
+    to the next owner, so `TIME` says the same by the session's journals, in microseconds."""
 
     __slots__ = (
-        "agents", "audience", "credential", "cursor", "held", "id", "place", "positions", "shard",
-        "since", "tenant",
+        "agents", "audience", "credential", "cursor", "held", "id", "missed", "place", "positions",
+        "seen", "shard", "since", "through_us",
     )  # fmt: skip
 
     def __init__(self, request: rq.ReadEvents, shard: Shard) -> None:
-        self.shard, self.id, self.tenant = shard, "", ""
+        self.shard, self.id = shard, ""
         self.agents, self.place = request.agents, request.push_to
         self.credential = rq.CREDENTIAL.get()
         self.audience: Audience | None = None
         self.held: rq.LiveUpdate | None = None
         """An update that is too large to push. It ends the poll."""
         self.cursor = request.tokens_after or ""
-        since, *places = self.cursor.split(",")
-        self.since = int(since or "-1", 16)
+        self.seen, *places = self.cursor.split(",")
+        since, _, through = self.seen.partition("-")
+        self.since, self.through_us = int(since or "-1", 16), int(through or "0", 16)
+        self.missed: list[str] = []
+        """The model calls that ended while the viewer was away, and that no `LiveCall` is of."""
         self.positions: dict[str, Position] = {}
         for place in places:
             future, offset, digest = place.split(":")
             self.positions[future] = int(offset), int(digest, 16)
+
+    def catch_up(self, since: int) -> None:
+        """The viewer has every call that has ended."""
+        if session := self.shard.sessions.get(self.id):
+            self.through_us = max(self.through_us, _in_us(session.history.updated_at))
+        self.since, self.seen = since, f"{since:x}-{self.through_us:x}"
 
     def update(self, recovered: list[LiveCall]) -> rq.LiveUpdate:
         """What the viewer lacks. It is taken to have that from now on."""
@@ -71,17 +82,24 @@ class Follower:
         for call in recovered:
             room -= self._add(call, pieces)
             self.positions.pop(call.future, None)
+        since = self.since
         if audience.ended and audience.ended[-1].number > self.since:
             unseen = [*takewhile(lambda call: call.number > self.since, reversed(audience.ended))]
             while unseen and room > 0:
                 room -= self._add(call := unseen.pop(), pieces)
                 self.positions.pop(call.future, None)
-                self.since = call.number
+                since = call.number
+            if unseen:
+                self.since, self.seen = since, f"{since:x}-{self.through_us:x}"
+            else:
+                self.catch_up(since)
+        elif recovered:
+            self.catch_up(since)
         positions = self.positions
         for call in audience.calls.values():
             if call.text is not None and call.text.end != positions.get(call.future) and room > 0:
                 room -= self._add(call, pieces)
-        base, cursor = self.cursor, f"{self.since:x}"
+        base, cursor = self.cursor, self.seen
         for future, (offset, digest) in positions.items():
             cursor += f",{future}:{offset}:{digest:x}"
         self.cursor = cursor
@@ -145,22 +163,24 @@ class LivePusher:
             return
         shard, uid = follower.shard, follower.shard.uid_of(id)
         session = found if isinstance(found, SessionState) else None
-        agent = found.history.opened.agent if isinstance(found, SessionState) else found.agent
-        follower.id, follower.tenant = id, "" if agent == rq.GATEWAY_AGENT else found.tenant
-        self._rt.handle(events.Watch(uid, follower.tenant, follower.agents, 1, session))
+        follower.id = id
+        self._rt.handle(events.Watch(uid, follower.agents, 1, session))
         audience = follower.audience = self._live.audiences[uid]
         if follower.since < 0:  # A new viewer is not shown the calls that are over.
-            follower.since = self._live.last_number(shard.state)
+            follower.through_us = 0 if session else _in_us(cast(Row, found).updated_at)
+            follower.catch_up(self._live.last_number(shard.state))
+        elif session and not session.is_gateway:
+            follower.missed = _missed(follower, session, audience, self._wall() - ENDED_S)
         if follower.place is not None:
             self._followers.setdefault(audience, {})[follower] = None
-            if audience.calls or audience.ended or follower.positions:
+            if audience.calls or audience.ended or follower.positions or follower.missed:
                 self._live.stirred[audience] = None
                 self._rt.text_stirred.set()
 
     def detach(self, follower: Follower) -> None:
         if (audience := follower.audience) is None:
             return
-        self._rt.handle(events.Watch(audience.uid, follower.tenant, follower.agents, -1))
+        self._rt.handle(events.Watch(audience.uid, follower.agents, -1))
         if follower.place is not None:
             del self._followers[audience][follower]
             if not self._followers[audience]:
@@ -175,22 +195,24 @@ class LivePusher:
         return update
 
     def _recover(self, follower: Follower) -> list[LiveCall]:
-        """The calls that the viewer has a start of, and that ended elsewhere or long ago."""
+        """The calls that the viewer lacks some of, and that ended elsewhere or long ago."""
         audience, shard = follower.audience, follower.shard
         assert audience is not None
-        if follower.positions.keys() <= audience.calls.keys():
+        if follower.positions.keys() <= audience.calls.keys() and not follower.missed:
             return []
         unknown = follower.positions.keys() - audience.calls.keys()
         for call in reversed(audience.ended):
             if call.number <= follower.since:
                 break
             unknown.discard(call.future)
-        if not unknown:
+        missed, follower.missed = follower.missed, []
+        if not (unknown or missed):
             return []
         session = shard.sessions.get(follower.id)
         under_way = self._rt.state.steps
         over = [future for future in sorted(unknown) if f"{audience.uid}/{future}" not in under_way]
-        calls = [_from_journal(session, future, audience.inherited) for future in over]
+        futures = dict.fromkeys(missed + over)
+        calls = [_from_journal(session, future, audience.inherited) for future in futures]
         is_waking = session is not None and session.waking  # Its steps are not all known yet.
         return [call for call in calls if call.reply or not is_waking]
 
@@ -263,8 +285,22 @@ class LivePusher:
                 self._endpoint.send(address, rq.Pushed(batch))
 
 
+def _in_us(at: float) -> int:
+    return round(at * 1e6)
+
+
+def _missed(follower: Follower, session: SessionState, audience: Audience, at: float) -> list[str]:
+    """The calls that have replied since `at` and since the viewer's cursor, oldest first."""
+    at = max(at, follower.through_us / 1e6 - 1e-6)
+    replies = audience.inherited | recent_replies(session.history, at)
+    for call in audience.ended if replies else ():
+        replies.pop(call.future, None)
+    times = sorted((_in_us(reply.at), future) for future, reply in replies.items())
+    return [future for at_us, future in times if at_us > follower.through_us]
+
+
 def _from_journal(
-    session: SessionState | None, future: str, inherited: dict[str, bytes]
+    session: SessionState | None, future: str, inherited: dict[str, PastReply]
 ) -> LiveCall:
     """The journal has a model's reply for as long as its agent lives."""
     path, _, index = future.rpartition(".")
@@ -273,7 +309,8 @@ def _from_journal(
         return call
     if session.tree and (agent := session.tree.live.get(path)):
         call.label = agent.label
-    call.reply = inherited.get(future, b"")
+    if past := inherited.get(future):
+        call.reply = past.value
     for entry in reversed(session.history.journals.get(path, ())):
         if entry.index == int(index):
             if entry.status is OK and entry.finish_reason:

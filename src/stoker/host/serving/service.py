@@ -582,7 +582,8 @@ class SessionService:
             found = await self._look_up(manager, request, load=False)
             if not request.generation and 0 < request.after < _NO_EVENTS:
                 naming.require_first_use(shard, request)
-            if isinstance(found, Row) and _needs_history(found, request):
+            lacks_text = follower is not None and bool(follower.positions)
+            if isinstance(found, Row) and (lacks_text or _needs_history(found, request)):
                 found = await self._session(manager, request)
             id = naming.key_of(shard, request)
             if (
