@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import nullcontext
 from math import inf
-from unittest.mock import patch
 
 import msgspec
 import pytest

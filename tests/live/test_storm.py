@@ -15,8 +15,13 @@ async def harass(c, rng):
         await asyncio.sleep(rng.uniform(0.1, 1))
         c.start(name)
 
+    outages = []
     while True:
-        await asyncio.sleep(rng.uniform(0.5, 4))
+        await asyncio.sleep(rng.uniform(0.1, 2))
+        if rng.random() < 0.3:
+            outages.append(
+                asyncio.create_task(c.fault("pause", "ledger-leader", [], rng.uniform(0.2, 2)))
+            )
         names, fault = rng.sample(sorted(c.hosts), rng.choice([1, 1, 2])), rng.randrange(4)
         if fault < 2:
             await asyncio.gather(*map(deploy, names))
@@ -45,14 +50,14 @@ async def converse(c, rng, turns):
     return wrong
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [100, 101, 108])
 @simulated(hosts=4)
 async def test_a_viewer_has_every_reply_whole_when_its_event_comes(c, seed):
     rng = Random(seed)
-    talks = asyncio.gather(*(converse(c, Random(rng.random()), 8) for _ in range(6)))
+    talks = asyncio.gather(*(converse(c, Random(rng.random()), 8) for _ in range(24)))
     await asyncio.sleep(2)
     harassing = asyncio.create_task(harass(c, rng))
     try:
-        assert await talks == [[]] * 6
+        assert not [reply for wrong in await talks for reply in wrong]
     finally:
         harassing.cancel()

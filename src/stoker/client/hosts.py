@@ -154,10 +154,10 @@ class KnownHost:
                 if attempt.silent_s >= max(attempt.silence_s, SHUN_TICKS * TICK_S):
                     attempt.cut_at(0)
         due = self.quiet_ticks >= PROBE_TICKS or not self.usable
-        if due and (self.probe is None or self.probe.done()):
-            if not self.usable or _now() - self._signs.probed_s >= TICK_S:
-                self._signs.probed_s = _now()
-                self.probe = asyncio.create_task(self._probe())
+        is_needed = not self.usable or _now() - self._signs.probed_s >= TICK_S
+        if due and is_needed and (self.probe is None or self.probe.done()):
+            self._signs.probed_s = _now()
+            self.probe = asyncio.create_task(self._probe())
 
     def abandon(self) -> None:
         if self.probe is not None:

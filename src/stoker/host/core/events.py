@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec import Struct
 
+from stoker.host.core.past import PastReply
 from stoker.host.core.state import DirectCaller, FutureState, SessionState, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage import records
@@ -84,6 +85,8 @@ class Recovered(Struct):
     history: History
     row: Row | None
     tail: list[Record]
+    replies: dict[str, PastReply] = {}
+    """Those of `tail` that a viewer may lack."""
 
 
 class CopyGrew(Struct):

@@ -8,13 +8,12 @@ with `Follow`. See journal/live-text.md.
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import takewhile
 from math import inf
-from typing import NamedTuple
 
 from msgspec import json
 
 from stoker.host.core.effects import Outbox, SendToNode, TextStirred
+from stoker.host.core.past import ENDED_S, UNSENT_S, PastReply, replies_since
 from stoker.host.core.state import SENT, FutureState, HostState, SessionState, ShardState, StepState
 from stoker.host.storage.history import History
 from stoker.limits import SESSION_BYTES_MAX
@@ -26,17 +25,8 @@ from stoker.protocol.steps import Follow, Tokens
 EVERY_AGENT = ""
 LINGER_S = 5.0
 """A viewer's choice outlasts its request by this long, which covers the time until its next."""
-ENDED_S = 30.0
-"""The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
-UNSENT_S = 5.0
-"""A viewer may lack the replies of an owner's last moments, or be this slow to notice its loss."""
 ASK_AGAIN_S = 0.2
 _STIRRED = TextStirred()
-
-
-class PastReply(NamedTuple):
-    at: float
-    value: bytes
 
 
 @dataclass(slots=True, eq=False)
@@ -208,12 +198,12 @@ class LiveTexts:
         self._keep(audience, call)
         self._stir(audience)
 
-    def on_recovered(self, history: History) -> None:
+    def on_recovered(self, history: History, replies: dict[str, PastReply]) -> None:
         """Their agents may end, and so drop their journals, before the viewers are back."""
         if history.updated_at < self._state.wall - ENDED_S:
             return
         self._recovered_s = self._state.now
-        if replies := recent_replies(history, history.updated_at - UNSENT_S):
+        if replies := replies | replies_since(history, history.updated_at - UNSENT_S):
             self._keep(audience := self._audience(history.opened.uid), None)
             audience.inherited, audience.taken_over_s = replies, self._state.now
 
@@ -304,16 +294,6 @@ class LiveTexts:
             if not self.stirred:
                 self._outbox.append(_STIRRED)
             self.stirred[audience] = None
-
-
-def recent_replies(history: History, since: float) -> dict[str, PastReply]:
-    """By future, the models' replies in the journals of the agents that have not ended."""
-    return {
-        f"{path}.{entry.index}": PastReply(entry.at, bytes(entry.value))
-        for path, journal in history.journals.items()
-        for entry in takewhile(lambda entry: entry.at >= since, reversed(journal))
-        if entry.status is OK and entry.finish_reason
-    }
 
 
 def _future_of(step: StepState) -> str:

@@ -252,7 +252,7 @@ class HostCore:
         shard = event.shard
         try:
             self._sessions.recover(shard, event.id, event.history, event.row, event.tail)
-            self.live.on_recovered(event.history)
+            self.live.on_recovered(event.history, event.replies)
         except Exception:
             if event.id in shard.backlog:
                 raise

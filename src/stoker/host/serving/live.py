@@ -18,7 +18,8 @@ from xxhash import xxh3_64_intdigest
 from stoker.context import NodeContext
 from stoker.errors import Unauthorized, Unavailable
 from stoker.host.core import events
-from stoker.host.core.live import ENDED_S, Audience, LiveCall, PastReply, recent_replies
+from stoker.host.core.live import Audience, LiveCall
+from stoker.host.core.past import ENDED_S, PastReply, replies_since
 from stoker.host.core.state import SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
@@ -292,7 +293,7 @@ def _in_us(at: float) -> int:
 def _missed(follower: Follower, session: SessionState, audience: Audience, at: float) -> list[str]:
     """The calls that have replied since `at` and since the viewer's cursor, oldest first."""
     at = max(at, follower.through_us / 1e6 - 1e-6)
-    replies = audience.inherited | recent_replies(session.history, at)
+    replies = audience.inherited | replies_since(session.history, at)
     for call in audience.ended if replies else ():
         replies.pop(call.future, None)
     times = sorted((_in_us(reply.at), future) for future, reply in replies.items())

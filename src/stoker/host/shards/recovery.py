@@ -11,6 +11,7 @@ from stoker.errors import StokerError, Unavailable
 from stoker.host.core import copies
 from stoker.host.core.backlog import ReplayQueue
 from stoker.host.core.events import CopyGrew, ReadFailed, Recovered, Replay
+from stoker.host.core.past import last_replies
 from stoker.host.core.state import SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor
@@ -255,13 +256,14 @@ class Replayer:
 
     def _resume(self, shard: Shard, id: str) -> Iterator[int]:
         found = shard.backlog.sessions[id]
+        replies = last_replies(found.tail, self._rt.wall())  # Rebuilding clears ended agents' ones.
         try:
             history = yield from rebuilding(shard.number, id, found)
         except Exception as error:
             self._tasks.create_task(self._park(shard, id, error))
             return
         if shard.owned:
-            self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail))
+            self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail, replies))
             yield self._replay(shard, shard.sessions[id])
 
     def _replay(self, shard: Shard, session: SessionState) -> int:

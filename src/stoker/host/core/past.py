@@ -1,0 +1,43 @@
+"""The replies that models have just given, by future, for a viewer who was away meanwhile."""
+
+from collections.abc import Iterable
+from itertools import takewhile
+from typing import NamedTuple
+
+from stoker.host.storage.history import History
+from stoker.host.storage.records import Record
+from stoker.protocol.outcomes import OK, Entry
+
+ENDED_S = 30.0
+"""The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
+UNSENT_S = 10.0
+"""A viewer may lack the replies of an owner's last moments, or be this slow to notice a loss."""
+
+
+class PastReply(NamedTuple):
+    at: float
+    value: bytes
+
+
+def replies_since(history: History, at: float) -> dict[str, PastReply]:
+    """Those in the journals of the agents that have not ended."""
+    journals = history.journals.values()
+    return _replies(entry for journal in journals for entry in _since(reversed(journal), at))
+
+
+def last_replies(tail: list[Record], wall: float) -> dict[str, PastReply]:
+    """Those of an owner's last moments, from the records that it left in the log."""
+    entries = [*_since((it for it in reversed(tail) if type(it) is Entry), wall - ENDED_S)]
+    return _replies(_since(entries, entries[0].at - UNSENT_S)) if entries else {}
+
+
+def _since(newest_first: Iterable[Entry], at: float) -> Iterable[Entry]:
+    return takewhile(lambda entry: entry.at >= at, newest_first)
+
+
+def _replies(entries: Iterable[Entry]) -> dict[str, PastReply]:
+    return {
+        f"{entry.agent}.{entry.index}": PastReply(entry.at, bytes(entry.value))
+        for entry in entries
+        if entry.status is OK and entry.finish_reason and entry.value
+    }
