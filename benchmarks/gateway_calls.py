@@ -42,10 +42,6 @@ APIS = {
 SOURCE = "".join(
     path.read_text(errors="ignore") for path in sorted(Path(os.__file__).parent.glob("*.py"))
 ).replace("<<", "")
-ONE_EVENT_A_TOKEN = (
-    "import runpy, stoker.standins.runner as runner; runner.PIECE_TOKENS_MAX = 1;"
-    "runpy.run_module('stoker.standins', run_name='__main__')"
-)
 
 
 class Case(NamedTuple):
@@ -171,7 +167,7 @@ async def start(stack, folder, spec):
     urls = [f"http://127.0.0.1:{server.port}" for server in servers]
     (folder / "fleet.json").write_bytes(msgspec.json.encode(FleetSpec(servers)))
     (folder / "app.py").write_text('import stoker\n\napp = stoker.App("empty")\n')
-    child("models", "-c", ONE_EVENT_A_TOKEN, str(folder / "fleet.json"))
+    child("models", "-m", "stoker.standins", str(folder / "fleet.json"))
     port = free_port()
     flags = (
         f"--host 127.0.0.1 --port {port} --prometheus-host 127.0.0.1 --prometheus-port"
@@ -239,6 +235,8 @@ def main():
                 decode_ms_per_token=20,
                 prefill_tokens_per_s=1e7,
                 time_factor=+stream,
+                adapter="vllm",
+                by_token=True,
             )
             uvloop.run(run(options, names, spec))
 

@@ -7,10 +7,11 @@ import threading
 from contextlib import asynccontextmanager, closing
 
 import pytest
+import uvloop
 from yarl import URL
 
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
-from stoker.engines import http
+from stoker.engines import gulps, http
 from stoker.engines.http import HttpClient, HttpResponse
 from tests.engines.mock import mocked
 
@@ -122,3 +123,52 @@ async def test_silent_dns_holds_up_neither_a_known_name_nor_any_other(monkeypatc
         finally:
             over.set()
     assert waiting == ["e.localhost"]
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+def test_a_long_stream_over_tls_is_read_in_gulps_and_its_connection_is_kept(
+    run, tmp_path, monkeypatch
+):
+    files, tls = tls_files(tmp_path), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    issue_certificates(files, ["127.0.0.1"])
+    tls.load_cert_chain(files.cert, files.key)
+    monkeypatch.setattr(http, "_trust", lambda: ssl.create_default_context(cafile=files.ca))
+    monkeypatch.setattr(http, "SECURE_AFTER_S", 0)
+    head = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked"
+
+    async def main():
+        heard, ticks, outcomes, served = asyncio.Queue(), [], asyncio.Queue(), asyncio.Queue()
+        monkeypatch.setattr(gulps._Gulps, "await_tick", lambda it: ticks.append(it))
+
+        def let_all_read():
+            for group in ticks[0].groups:
+                for stream in list(group):
+                    stream.let_read()
+
+        server = await asyncio.start_server(lambda *it: served.put_nowait(it), "127.0.0.1", ssl=tls)
+        client = HttpClient(URL(f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"), "", 60)
+        listen = lambda piece: not heard.put_nowait(piece)  # noqa: E731
+        client.send(http.Exchange(outcomes.put_nowait, listen, gulps.Pace("h", bool)), b"x", [], 0)
+        reader, writer = await served.get()
+        assert b"close" not in await reader.readuntil(b"\r\n\r\n")
+        writer.write(head + b"\r\n\r\n1\r\na\r\n")
+        assert await heard.get() == b"a"
+        for word in b"bc", b"de":
+            for letter in word:
+                writer.write(b"1\r\n%c\r\n" % letter)
+                await asyncio.sleep(0.02)
+            assert heard.empty()
+            let_all_read()
+            assert await heard.get() == word
+        writer.write(b"0\r\n\r\n")
+        let_all_read()
+        assert (await outcomes.get()).status == 200
+        again = asyncio.create_task(client.request(b"x"))
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(OK)
+        assert (await again).body == b"ok"
+        client.close()
+        writer.close()
+        server.close()
+
+    run(asyncio.wait_for(main(), 60))

@@ -4,6 +4,9 @@ An engine sends each token by itself, and to be woken for each costs more than a
 way to a viewer. So the kernel is told to report a socket only when much has gathered there, or
 when it is closed. The server has been asked to close it, so the reply's end is not delayed.
 
+Over TLS a connection is kept, and nothing would report the end. So the loop is let read such a
+socket once in each round, and only after the reply has run for a while.
+
 vLLM could be asked for a `stream_interval` instead. But several of its parsers lose parts of a
 tool's arguments if tokens come together, and its list of tokens would not show that.
 """
@@ -29,6 +32,8 @@ UNWATCHED_ROUNDS = 8
 """A stream that nobody watches is read once in so many rounds."""
 READS_AT_ONCE = 64
 """In one turn of the loop. A call's start takes several turns, and must not wait a tick in each."""
+SECURE_AFTER_S = 0.5
+"""Over TLS, a reply's end waits for 30 ms on average. That is at most 6% of a reply this long."""
 GATHERED_BYTES = 48 << 10
 _READ_BYTES = 64 << 10
 
@@ -43,10 +48,11 @@ class Pace(Struct, frozen=True, gc=False):
 class Stream(Protocol):
     def data_received(self, data: bytes) -> None: ...
     def break_off(self, error: OSError) -> None: ...
+    def let_read(self) -> None: ...
 
 
-_Source = tuple[int, Callable[[], bool]]
-"""A stream's descriptor, and whether it is watched."""
+_Source = tuple[int, Callable[[], bool] | None]
+"""A stream's descriptor, and whether it is watched. None: it has TLS."""
 
 
 class _Gulps:
@@ -76,8 +82,12 @@ class _Gulps:
         else:
             self.is_ticking = False
         for stream, (descriptor, is_watched) in streams:
-            is_due = is_watched() or not (rounds + descriptor) % UNWATCHED_ROUNDS
-            if not (is_due and stream in group):
+            if stream not in group:
+                continue
+            if is_watched is None:
+                stream.let_read()
+                continue
+            if not is_watched() and (rounds + descriptor) % UNWATCHED_ROUNDS:
                 continue
             try:
                 data = os.read(descriptor, _READ_BYTES)
@@ -93,14 +103,21 @@ class _Gulps:
 _OF_LOOP = WeakKeyDictionary[asyncio.AbstractEventLoop, _Gulps]()
 
 
-def begin_gulps(stream: Stream, tcp: socket.socket, pace: Pace) -> Callable[[], object]:
+def report_at(tcp: socket.socket, size: int) -> None:
+    """Have the kernel report a socket once so many bytes have gathered there."""
+    with suppress(OSError, ValueError):  # It may be closed already.
+        tcp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
+
+
+def begin_gulps(
+    stream: Stream, tcp: socket.socket, pace: Pace, is_secure: bool
+) -> Callable[[], object]:
     """Returns what ends them. It must be called before the socket is closed."""
     loop = asyncio.get_running_loop()
     gulps = _OF_LOOP.get(loop) or _OF_LOOP.setdefault(loop, _Gulps())
     group = gulps.groups[xxh3_64_intdigest(pace.owner.encode()) % GROUPS]
-    with suppress(OSError):  # It may be closed already.
-        tcp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, GATHERED_BYTES)
-        group[stream] = tcp.fileno(), pace.is_watched
+    report_at(tcp, GATHERED_BYTES)
+    group[stream] = tcp.fileno(), None if is_secure else pace.is_watched
     if not gulps.is_ticking:
         gulps.is_ticking = True
         gulps.await_tick()

@@ -20,7 +20,7 @@ from yarl import URL
 
 from stoker import limits
 from stoker.engines.failures import BAD_REPLY, EngineError
-from stoker.engines.gulps import Pace, begin_gulps
+from stoker.engines.gulps import GATHERED_BYTES, SECURE_AFTER_S, Pace, begin_gulps, report_at
 from stoker.net.names import HostName
 from stoker.protocol.outcomes import Retry
 
@@ -94,6 +94,9 @@ class _HttpConnection(asyncio.Protocol):
         self._status = self._received = 0
         self._events = self._framed = self._complete = self._keep_alive = False
         self._end_gulps: Callable[[], object] | None = None
+        self._gulps_from_s: float | None = None
+        """Over TLS, once its reply has begun."""
+        self._is_let_read = False
         self._error: OSError | None = None
 
     def send(self, exchange: Exchange, pieces: Sequence[bytes]) -> None:
@@ -122,6 +125,14 @@ class _HttpConnection(asyncio.Protocol):
         if self._end_gulps:
             self._end_gulps()
             self._end_gulps = None
+            if self._is_secure:
+                report_at(self._tcp, 1)
+        self._gulps_from_s, self._is_let_read = None, False
+
+    def let_read(self) -> None:
+        if not self._is_let_read:
+            self._is_let_read = True
+            report_at(self._tcp, 1)
 
     def break_off(self, error: OSError) -> None:
         self._stop_gulps()
@@ -133,7 +144,8 @@ class _HttpConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        tcp = transport.get_extra_info("socket")
+        self._is_secure = transport.get_extra_info("sslcontext") is not None
+        self._tcp = tcp = transport.get_extra_info("socket")
         with suppress(OSError):  # It may be closed already.
             tcp.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             for name, value in _TCP_PROBES.items():
@@ -153,7 +165,7 @@ class _HttpConnection(asyncio.Protocol):
             outcome = error.with_traceback(None)  # which would refer to this frame, in a cycle
         if outcome is not None and self._exchange is exchange:
             whole = type(outcome) is HttpResponse and not self.transport.get_write_buffer_size()
-            self.end(reusable=whole and self._keep_alive and not exchange.pace)
+            self.end(reusable=whole and self._keep_alive and (self._is_secure or not exchange.pace))
             exchange.done(outcome)
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -206,11 +218,22 @@ class _HttpConnection(asyncio.Protocol):
         if self._events and listener and self._pieces:
             piece = b"".join(self._pieces)
             self._pieces.clear()
-            may_wait = listener(piece) and not (self._end_gulps or self._keep_alive)
-            if may_wait and exchange.pace and self._exchange is exchange:
-                tcp = self.transport.get_extra_info("socket")
-                self._end_gulps = begin_gulps(self, tcp, exchange.pace)
+            has_begun = listener(piece)
+            if self._is_let_read:
+                self._is_let_read = False
+                report_at(self._tcp, GATHERED_BYTES)
+            elif not self._end_gulps and has_begun and self._exchange is exchange:
+                self._consider_gulps(exchange.pace)
         return self._response() if self._complete else None
+
+    def _consider_gulps(self, pace: Pace | None) -> None:
+        if self._is_secure:
+            self._gulps_from_s = self._gulps_from_s or self._now() + SECURE_AFTER_S
+            may_wait = self._now() >= self._gulps_from_s
+        else:
+            may_wait = not self._keep_alive
+        if pace and may_wait and not self.transport.is_closing():
+            self._end_gulps = begin_gulps(self, self._tcp, pace, self._is_secure)
 
     def _inflate_from(self, start: int, most: int) -> None:
         """Some proxies compress although they were asked not to."""
@@ -255,9 +278,7 @@ class HttpClient:
     ) -> None:
         """A GET, or with a body a POST, with further `lines` of headers. Nothing keeps the body
         once it is written."""
-        if self._base.scheme == "https":  # A handshake for each call would cost too much.
-            exchange.pace = None
-        elif exchange.pace:
+        if exchange.pace and self._base.scheme != "https":  # A handshake would cost too much.
             lines += b"Connection: close\r\n"
         head = b"%b %b/%b HTTP/1.1\r\n%b%b\r\nContent-Length: %d\r\n\r\n" % (
             b"POST" if body else b"GET", self._prefix, path, lines, self._headers,
