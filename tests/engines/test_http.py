@@ -13,6 +13,7 @@ from yarl import URL
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
 from stoker.engines import gulps, http
 from stoker.engines.http import HttpClient, HttpResponse
+from stoker.net import names
 from tests.engines.mock import mocked
 
 OK = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
@@ -113,6 +114,7 @@ async def test_silent_dns_holds_up_neither_a_known_name_nor_any_other(monkeypatc
             return (await client.request(b"health")).status
 
     silent, waiting, over = set(), [], threading.Event()
+    monkeypatch.setattr(names, "FRESH_S", 0)
     monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
     async with mocked() as mock:
         east, west = (HttpClient(URL(mock.url).with_host(f"{n}.localhost"), "", 4) for n in "ew")

@@ -151,8 +151,8 @@ class Failover:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._pid = 0
         self._explained_s = -math.inf
-        self._chosen: list[KnownHost] = []
-        """For its first requests."""
+        self._first: KnownHost | None = None
+        self._choices = 0
 
     def explain(self, wait_s: float, reason: str) -> None:
         """Log a host's reason for a long wait, which the caller would otherwise never see."""
@@ -249,10 +249,11 @@ class Failover:
         for host in usable if session else ():
             if host.link.owns(session):
                 return host
-        if usable and len(self._chosen) < FIRST_REQUESTS:
-            stays = self._chosen and self._chosen[-1] in usable
-            self._chosen.append(self._chosen[-1] if stays else self._rng.choice(usable))
-            return self._chosen[-1]
+        if usable and self._choices < FIRST_REQUESTS:
+            self._choices += 1
+            self._first = self._first or self._rng.choice(usable)
+            if self._first in usable:
+                return self._first
         if usable:
             return self._rng.choice(usable)
         # No other host is ready, as in a takeover. One that answers is better than a silent one.
