@@ -64,6 +64,14 @@ def test_stored_sessions_are_made_old_and_take_no_turns(tmp_path):
     assert max(session for session, _ in answers(tmp_path / "out")) < 100
 
 
+def test_stored_sessions_may_have_a_shorter_history(tmp_path):
+    sets = ["kinds.0.history_tokens=5000", "load.stored=1", "load.stored_tokens=250"]
+    plan = WorkPlan(make_job(write_tiny(tmp_path), sets).scenario)
+    live, stored = (next(plan.session(n)[1]).agents[0].steps for n in (0, plan.stored()[0]))
+    assert [step.tokens for step in stored[1::2]] == [250]
+    assert sum(step.tokens for step in live[1::2]) == 5000
+
+
 def test_a_history_comes_before_the_same_work(tmp_path):
     new, old = (
         WorkPlan(make_job(write_tiny(tmp_path), [f"kinds.0.history_tokens={tokens}"]).scenario)

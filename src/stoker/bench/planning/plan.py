@@ -41,7 +41,9 @@ class WorkPlan:
             return [(TRACE_TOOL, False)]
         kinds = self.scenario.kinds
         found = {(name, tool.stateful) for k in kinds for name, tool in k.tools.items()}
-        return sorted(found | {(HISTORY_TOOL, False) for kind in kinds if kind.history_tokens})
+        if self.scenario.load.stored_tokens or any(kind.history_tokens for kind in kinds):
+            found.add((HISTORY_TOOL, False))
+        return sorted(found)
 
     def stored(self) -> range:
         """The numbers of the sessions that are at rest for the whole run."""
@@ -76,7 +78,9 @@ class WorkPlan:
             number, kind.name, tenant, kind.system_tokens, kind.tenant_tokens, turns, think_s
         )
         history = []
-        if starting and kind.history_tokens:
+        if load.stored_tokens is not None and number in self.stored():
+            history = _history(load.stored_tokens)
+        elif starting and kind.history_tokens:
             history = _history(sampled.history(self._rng(number, "history")))
         session.has_history, session.style = bool(history), kind.style
         session.turns = min(turns + session.has_history, MOST["turns"])

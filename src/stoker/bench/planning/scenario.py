@@ -179,6 +179,7 @@ class LoadSettings(_ScenarioTable, kw_only=True):
     tenants: Crowded = 1
     tenant_zipf: Amount = 0.0
     stored: Annotated[int, Meta(ge=0, le=2_000_000)] = 0
+    stored_tokens: Annotated[int, Meta(ge=0, le=10_000_000)] | None = None
     secure: bool = False
     watched: Share = 0.0
     watch: Literal["all", "one"] = "all"
