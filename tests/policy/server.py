@@ -102,7 +102,8 @@ class Server:
                     self.warms += 1
                     self._submit(order, 4 * order.cut.tokens, 1)
         for job, peer in self.scheduler.offers(self.peers, self.now) if self.peers else ():
-            del self.replies[job]
+            if job not in self.running.values():
+                del self.replies[job]
             self.offered.append((job, peer))
 
     def _submit(self, owner, size, reply_tokens):

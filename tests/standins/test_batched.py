@@ -281,3 +281,15 @@ def test_runs_of_steps_agree_with_single_steps(seed, blocks, host_blocks, slots,
         if job.ended_s is not None:
             expected = job.ended_s, job.service_s, job.busy_s
             assert (got.ended_s, got.service_s, got.busy_s) == approx(expected)
+
+
+@pytest.mark.parametrize(("other", "saved_blocks"), [("abc", 3), ("abx", 2), ("xyz", 0)])
+def test_a_block_may_cost_its_further_readers_less(other, saved_blocks):
+    def took_s(reread_share):
+        model = BatchedServer(spec(decode_ms_per_k_context=1e6, reread_share=reread_share))
+        first, _ = serve(model, request("abc", "d"), request(other, "e"))
+        assert not (model._reread_blocks or model._readers)
+        return first.ended_s
+
+    steps_together = 2
+    assert took_s(1.0) - took_s(0.25) == approx(steps_together * 0.75 * saved_blocks * BLOCK)

@@ -21,7 +21,8 @@ from xxhash import xxh3_64_intdigest
 
 from stoker import sim
 from stoker.config import InstanceConfig
-from stoker.control.executors import Completion
+from stoker.control.continuing import check_exact, go_on
+from stoker.control.executors import Completion, ListedTokens
 from stoker.engines import open_engine
 from stoker.policy.interface import Evict, Rank
 from stoker.standins import generation
@@ -365,3 +366,21 @@ async def test_the_server_answers_and_hangs_up_as_http_asks(sent, statuses):
         writer.write(sent)
         assert re.findall(rb"HTTP/1.1 (\d+)", await reader.read()) == statuses
         writer.close()
+
+
+@pytest.mark.parametrize("face", ["http", "in-process"])
+async def test_a_reply_can_be_interrupted_and_go_on(face):
+    async with opened(face, replace(BATCHED, time_factor=0.02)) as engine:
+        asked, pieces, listed = "go " + instruction(1000, "tag"), [], ListedTokens()
+        message, so_far = msgspec.json.encode({"role": "user", "content": asked}), asyncio.Queue()
+
+        def hear(piece):
+            pieces.append(piece)
+            so_far.put_nowait(("".join(pieces), replace(listed, tokens=listed.tokens[:])))
+
+        whole = Completion("chat", [message], b"{}", on_text=hear, listed=listed)
+        stayed = await engine.complete(whole)
+        begun = await check_exact(engine, whole, *await so_far.get())
+        moved = await go_on(engine, whole, begun)
+        assert 0 < len(begun.tokens) < 1000 and moved.value == stayed.value
+        assert moved.timing.output_tokens == 1000 - len(begun.tokens)

@@ -19,7 +19,7 @@ def noting_tokens(feed: Callable[[bytes], bool], listed: ListedTokens) -> Callab
         nonlocal rest
         events, _, rest = (rest + data).rpartition(_EVENT_END)
         if found := _TOKENS.findall(events):
-            listed.tokens += map(int, re.findall(rb"\d{1,9}", b",".join(found)))
+            listed.tokens += map(int, re.findall(rb"\d{1,18}", b",".join(found)))
         if not listed.prompt_tokens and (count := _PROMPT_TOKENS.search(events)):
             listed.prompt_tokens = int(count[1])
         return feed(data)

@@ -65,6 +65,8 @@ class Outlook(Struct, array_like=True, gc=False):
     shared_k: float = 0.0
     known_k: float = 0.0
     """The parts of its prompt that other chats, and that any steps, have brought to the store."""
+    kept: bool | None = None
+    """Whether its chat's last server takes the store to have it still. None: that was not asked."""
 
 
 class Hint(Struct, array_like=True, gc=False):
@@ -281,6 +283,8 @@ class PoolPlan(Struct):
     """Steps are placed by their prices."""
     pausing: bool = False
     """At the limit, agents pause after long tool calls. Their contexts will be kept."""
+    pause_at: float = 1.0
+    """The share of the limit at which they do."""
     spacious: bool = False
     """Its store has room for many more of them, so they keep no new session out."""
     goal: float = 3.0

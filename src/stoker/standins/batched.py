@@ -11,8 +11,8 @@ event visits the other decoders: they follow one count of steps.
 """
 
 import heapq
-from collections import deque
-from collections.abc import Iterable
+from collections import Counter, deque
+from collections.abc import Iterable, Sequence
 from math import inf
 from operator import attrgetter
 
@@ -50,6 +50,11 @@ class BatchedServer(EngineCore):
         self._offsets = 0
         """The sum of the decoders' `offset`."""
         self._decoded_tokens = 0
+        self._readers: Counter[int] = Counter()
+        self._read: dict[EngineRequest, Sequence[int]] = {}
+        self._reread_blocks = 0
+        """Where that is cheaper: the decoders that read each block of a prompt, the blocks that
+        each reads, and how many of those readings are not a block's first."""
 
         # The run of steps that is under way.
         self._run_steps = 0
@@ -141,6 +146,9 @@ class BatchedServer(EngineCore):
         if not decoders and not self._chunks:
             return
         first_ms += spec.decode_ms(decoders, self._offsets + decoders * (self._steps + 1))
+        if self._reread_blocks:
+            saved_ms = spec.decode_ms(0, self._reread_blocks * spec.block_tokens)
+            first_ms -= (1 - spec.reread_share) * saved_ms
         self._began_s, self._first_s = now, first_ms * self._ms_s
         if self._chunks or self.preemptions > preemptions:
             self._run_steps, self._ends_s = 1, now + self._first_s
@@ -287,9 +295,25 @@ class BatchedServer(EngineCore):
         request.offset, request.decoding_s = request.computed - self._steps, now
         request.prefills_s -= self._prefills_s
         self._offsets += request.offset
+        if self.spec.reread_share < 1:
+            self._begin_reading(request)
         heapq.heappush(self._decoding, self._due(request, self._decodes))
         if request.phase is PREFILLING:
             self._enter(request, DECODING)
+
+    def _begin_reading(self, request: EngineRequest) -> None:
+        names = self._read[request] = request.names[
+            : request.prompt_tokens // self.spec.block_tokens
+        ]
+        before = len(self._readers)
+        self._readers.update(names)
+        self._reread_blocks += len(names) - (len(self._readers) - before)
+
+    def _end_reading(self, request: EngineRequest) -> None:
+        for name in self._read.pop(request):
+            if left := self._readers.pop(name) - 1:
+                self._readers[name] = left
+                self._reread_blocks -= 1
 
     def _next_block(self, now: float) -> None:
         _, _, place, request = self._decoding[0]
@@ -306,6 +330,8 @@ class BatchedServer(EngineCore):
         return (room if room < last else last) - request.offset, room < last, place, request
 
     def _end_decode(self, request: EngineRequest, now: float) -> None:
+        if self._read:
+            self._end_reading(request)
         self._offsets -= request.offset
         began, request.computed = request.computed, self._steps + request.offset
         request.length = request.computed + 1

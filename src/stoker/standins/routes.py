@@ -65,6 +65,7 @@ class _TextRequest(_CompletionRequest, gc=False, kw_only=True):
 class _TokenizeRequest(Struct, gc=False):
     prompt: str = ""
     messages: list[TextMessage] = []
+    continue_final_message: bool = False
 
 
 class _DetokenizeRequest(Struct, gc=False):
@@ -260,8 +261,10 @@ class Routes:
 
     def _tokenize(self, client: ServerConnection, body: bytes) -> None:
         asked, spec = msgspec.json.decode(body, type=_TokenizeRequest), self._runner.spec
-        whole = asked.prompt.encode() + b"".join(message.encoded() for message in asked.messages)
-        tokens = token_ids(whole, spec.bytes_per_token)
+        contents = [message.encoded() for message in asked.messages]
+        begun = contents.pop() if asked.continue_final_message and contents else b""
+        tokens = token_ids(asked.prompt.encode() + b"".join(contents), spec.bytes_per_token)
+        tokens += token_ids(begun, spec.bytes_per_token)
         reply = {"count": len(tokens), "max_model_len": spec.cache_tokens, "tokens": tokens}
         delay_s = spec.delay_ms(len(tokens)) * spec.time_factor / 1000
         timer = asyncio.get_running_loop().call_later(delay_s, client.reply, _encode(reply))

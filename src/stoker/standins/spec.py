@@ -37,6 +37,7 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     prefill_ms_per_k_per_k: float = 0.59
     step_tokens: int = 8192
     chunk_tokens: int = 0
+    reread_share: float = 1.0
     intake_ms: float = 0.0
     intake_ms_per_k: float = 0.0
     frontend_ms: float = 0.0

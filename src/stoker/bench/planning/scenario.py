@@ -93,6 +93,7 @@ class Models(_ScenarioTable, kw_only=True):
     prefill_ms_per_k_per_k: Amount | None = None
     step_tokens: Count | None = None
     chunk_tokens: Tokens | None = None
+    reread_share: Share | None = None
     intake_ms: Amount | None = None
     intake_ms_per_k: Amount | None = None
     frontend_ms: Amount | None = None
@@ -145,7 +146,7 @@ _REQUIRED = {
 _OPTIONAL = {
     "lane": ("retention_hints",),
     "batched": (
-        *("step_tokens", "chunk_tokens", "intake_ms", "intake_ms_per_k"),
+        *("step_tokens", "chunk_tokens", "reread_share", "intake_ms", "intake_ms_per_k"),
         *("frontend_ms", "frontend_ms_per_k", "frontend_ids_ms_per_k"),
         *("host_cache_tokens", "host_load_tokens_per_s", "host_cache_shared"),
         *("store_disk_tokens", "store_disk_tokens_per_s"),

@@ -301,7 +301,7 @@ class AdmissionPolicy:
         if use and use.plan.cached:
             burst = (OPENS_AT if use.plan.paced else 1.0) if contended or line.held else SHUTS_AT
         spared = self._spared(tenant)
-        if use and use.plan.pausing and line is use.common and not line.held:
+        if use and use.plan.priced and use.plan.pausing and line is use.common and not line.held:
             burst = SHUTS_AT  # Pauses keep it at its limit, so a line would never move under that.
         most = self._ceiling(use, tenant) - line.wanting + spared - opening if use else inf
         if use and is_next:

@@ -318,14 +318,16 @@ class ConcurrencyLimiter:
         self.recount(step.agent.notes.turn)
 
     def time_short(self, step: StepInfo, timing: Timing, service_s: float) -> None:
-        """`service_s` leaves out any wait in an engine, which its timing does not."""
+        """`service_s` leaves out any wait in an engine, which its timing does not. Slices count as
+        service for the strain, since refusing others would not shorten a step's own prefill."""
         pools = step.agent.notes.turn.pools
         for pool in pools:
             self.pools[pool].shorts += 1
         self._short.add(1)
         if (took_s := timing.gated_s + timing.queued_s + timing.service_s) <= 3 * service_s:
             return
-        for pool in pools if took_s > service_s + UNNOTICED_S else ():
+        is_missed = took_s > max(service_s + UNNOTICED_S, 3 * (service_s + timing.warmed_s))
+        for pool in pools if is_missed else ():
             self.pools[pool].missed.add(1)
         if timing.gated_s > 2 * timing.service_s:
             self._held_short.add(1)

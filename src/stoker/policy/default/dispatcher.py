@@ -15,7 +15,7 @@ from stoker.policy.default.durations import Durations
 from stoker.policy.default.estimates import Quantile
 from stoker.policy.default.options import Options
 from stoker.policy.default.pauses import Pauses
-from stoker.policy.default.placement import Placement
+from stoker.policy.default.placement import HOSTS_MAX, Placement
 from stoker.policy.default.planner import GlobalPlanner
 from stoker.policy.default.progress import AgentProgress, StepProgress, TurnProgress
 from stoker.policy.default.tables import (
@@ -65,7 +65,7 @@ class HostDispatcher(StickyDispatcher):
         self._limiter = ConcurrencyLimiter(setting.weights, self._durations)
         self._admission = AdmissionPolicy(self._limiter, setting.weights)
         self._placement = Placement(self.fleet, self._options)
-        self._pauses = Pauses(self._limiter, setting.weights)
+        self._pauses = Pauses(self._limiter, self.fleet, setting.weights)
         self._tallies = Tallies()
         self._tables: OrderedDict[str, Table] = OrderedDict()
         self._replies: defaultdict[str, Histogram] = defaultdict(Histogram)
@@ -95,6 +95,7 @@ class HostDispatcher(StickyDispatcher):
     def summary(self, share: float, sessions: int, now: float) -> Summary:
         self._share, limiter = max(share, 1e-3), self._limiter
         self._placement.review(SANDBOX_POOL, self._share, now)
+        self._pauses.hosts = min(1 / self._share, HOSTS_MAX)
         self._admission.tick(self._share, bool(self.fleet.pools.get(SANDBOX_POOL)), now)
         summary = Summary(
             self.setting.node, round(limiter.running), len(limiter.held) + len(self._pauses.paused),
@@ -226,7 +227,9 @@ class HostDispatcher(StickyDispatcher):
     def _place_chat(
         self, step: StepInfo, transcript: Transcript, plan: PoolPlan, now: float
     ) -> Member | None:
-        step.notes.hint = None
+        if step.notes.hint:  # It is being placed again.
+            self._placement.readers.remove(step)
+            step.notes.hint = None
         if plan.probed and (member := self._placement.probe(step, transcript, plan, now)):
             return member
         if not plan.priced:
@@ -271,8 +274,8 @@ class HostDispatcher(StickyDispatcher):
     def holds_result(self, step: StepInfo, result: Result, now: float) -> bool:
         agent: AgentProgress = step.agent.notes
         turn, uses = agent.turn, self._limiter.pools
-        use = next((uses[pool] for pool in turn.used if uses[pool].plan.pausing), None)
-        if not (use and agent.chat) or agent.outstanding != 1 or step.notes.had_result:
+        pausing = [uses[pool] for pool in turn.used if uses[pool].plan.pausing]
+        if not (pausing and agent.chat) or agent.outstanding != 1 or step.notes.had_result:
             return False
         slow = uses[step.pool].plan.slow.get(step.instance or "", 1.0)
         if (alone_s := result.timing.service_s / slow) <= SHORT_S:
@@ -282,7 +285,7 @@ class HostDispatcher(StickyDispatcher):
         turn.tools.pop(step, None)
         agent.path_s = max(agent.path_s, step.notes.path_s + alone_s)
         turn.floor_s, step.notes.had_result = max(turn.floor_s, agent.path_s), True
-        if pauses := self._pauses.pauses(step, use, now):
+        if pauses := any(self._pauses.pauses(step, use, now) for use in pausing):
             self._advice.append(Advising(agent.home, agent.chat, HELD))
         return pauses
 
@@ -290,6 +293,8 @@ class HostDispatcher(StickyDispatcher):
         agent: AgentProgress = step.agent.notes
         if step.notes.had_result:
             self._pauses.withdraw(step)
+        if step.notes.hint:
+            self._placement.readers.remove(step)
         agent.turn.tools.pop(step, None)
         self._count_gone(step)
         self._limiter.end(step)

@@ -23,8 +23,9 @@ QUEUED = 1.1
 the limit then rises only half as far towards full caches, or it would swing."""
 SLOTS_MAX, PREFILL_MAX = 0.88, 0.85
 """Beyond these shares of a pool's slots and time, the busier servers queue."""
-PRICED_SLOTS_MAX = 0.88
-"""With a store, each step can go to any slot that is free."""
+CROWD, CROWDED_SLOTS_MAX = 1.5, 0.95
+"""With a store, a step can go to any free slot. So when this many times as many agents want to
+run, throughput counts for more than servers with light loads."""
 FILL_MAX, HARM_MAX = 0.95, 0.15
 """Where prefill stalls decoding, the working contexts are kept within this share of the caches,
 once their misses add this much to the time of each token."""
@@ -64,7 +65,8 @@ class PoolLimit:
             # Agents that stand in a queue ask for no more prefill until they are served.
             served = max(1 - sum(load.queued for load in loads) / (running + 1), 0.3)
             caches = self._cache_pressure(plan, loads, served, now)
-            plan.pressure = max(busy / (PRICED_SLOTS_MAX if plan.shared else SLOTS_MAX), caches)
+            is_crowd = plan.shared and demand.wanting > CROWD * running
+            plan.pressure = max(busy / (CROWDED_SLOTS_MAX if is_crowd else SLOTS_MAX), caches)
             self.caches.update(caches, now)
         usual = self._running.update(running / slots, now) * slots  # Instances come and go.
         pressure = self._pressure.update(plan.pressure, now)

@@ -123,7 +123,9 @@ class ModelScheduler(BaseScheduler):
         done_k = k if is_kept else cache.cached_k(context, transcript)
         if hint.outlook:
             done_k = max(done_k, hint.outlook.stored_k)
-            hint.outlook.stored_k = done_k  # A peer would not know.
+            hint.outlook.stored_k = done_k  # A peer would not know these.
+            if context.count and not declined:
+                hint.outlook.kept = bool(context.held_k)
         if declined and job.made_tokens:
             hint.age_s += now - job.notes.came_s
         done_k = cache.whole(min(done_k, k))
@@ -447,13 +449,22 @@ class ModelScheduler(BaseScheduler):
             if k and told >= 0:
                 self._predicted.add(min(request.done_k / k, 1.0))
                 self._observed.add(cached_k / k)
-                idle = since_s, request.sent.at_s
-                self._rebook(self._cache.check(request.context, request.done_k, cached_k, *idle))
+                self._check(request, k, cached_k, since_s)
         if told >= 0:
             self._engine.computed(request.sent, cached_k, k)
         if k and plain:
             self._engine.note(request.sent, cached_k, k, timing.output_tokens)
         return cached_k
+
+    def _check(self, request: PacedRequest, k: float, cached_k: float, idle_s: float) -> None:
+        """Correct the picture of the cache by a context's first request since `idle_s`."""
+        context, outlook = request.context, request.hint.outlook
+        if not self._pacer.plan.shared:
+            idle = idle_s, request.sent.at_s
+            self._rebook(self._cache.check(context, request.done_k, cached_k, *idle))
+        elif (kept := outlook.kept if outlook else True) is not None and not request.made:
+            own_k = min(k, outlook.known_k if outlook else k) - context.shared_k
+            self._cache.check_store(kept, own_k, cached_k - context.shared_k)
 
     def _rebook(self, emptied_s: float) -> None:
         """Requests that were sent as warm since then are cold, which hosts and peers must see."""

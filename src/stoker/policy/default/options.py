@@ -32,9 +32,13 @@ class Options:
     interrupting: float = 1
 
     prices: float = 0
-    """With a shared KV store, lowers p99 slowdown by a sixth to two fifths against the best router,
-    in simulation. It is off until tenants' shares, its CPU and a valid run on real processes have
-    been measured with it. Turn it on to try it on such a fleet. See journal/prices.md."""
+    """With a shared KV store, lowers p99 slowdown by a quarter to a half against the best router,
+    in simulation. It is off until a valid run on real processes has confirmed that. Turn it on to
+    try it on such a fleet. See journal/prices.md."""
+    sandbox_pauses: float = 0
+    """Where sandboxes are the limit and a tool's short calls look like its long ones, short steps
+    went from 75x to 3.5x. It is off because that cost a quarter of the steps, and still misses 3x.
+    Turn it on for such a fleet if prompt steps count for more. See journal/pauses.md."""
     prices_without_store: float = 0
     """Lowers p99 slowdown by 5 to 10% on fan-outs, and ends their long holds. It is off because
     short steps were later on some drawn scenarios. Turn it on, with `prices`, for a pool with a

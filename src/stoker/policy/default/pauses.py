@@ -8,10 +8,12 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 from math import inf
+from typing import Literal
 
 from stoker.policy.default.concurrency import MARGIN, STALL_S, ConcurrencyLimiter, Line, PoolUse
 from stoker.policy.default.prices import stretch_of
 from stoker.policy.default.progress import AgentProgress, TurnProgress
+from stoker.policy.fleet import Fleet, Member
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.signals import Hint
@@ -27,6 +29,10 @@ _FIRST = -1e9
 """The place in line of a turn that has stood still."""
 
 
+COMING = 0.5
+"""An agent that goes on counts for this much of a slot in its sandbox, until that shows there."""
+
+
 @dataclass(slots=True)
 class _Pause:
     use: PoolUse
@@ -34,15 +40,22 @@ class _Pause:
     size: int
     """The bytes of its agent's context that no other chat shares."""
     since_s: float
+    sandbox: Member | None
+    """If it waits for room in the one that its session is bound to, and not in the whole pool."""
 
 
 class Pauses:
-    def __init__(self, limiter: ConcurrencyLimiter, weights: Mapping[str, float]) -> None:
+    def __init__(
+        self, limiter: ConcurrencyLimiter, fleet: Fleet, weights: Mapping[str, float]
+    ) -> None:
+        self.hosts = 1.0
+        """Those that fill the same sandboxes."""
         self.paused: dict[StepInfo, _Pause] = {}
         self.bytes: Counter[PoolUse] = Counter()
         self._limiter = limiter
         self._weights = weights
-        self._lines: defaultdict[Line, KeyedHeap[StepInfo]] = defaultdict(KeyedHeap)
+        self._fleet = fleet
+        self._lines: defaultdict[Line | Member, KeyedHeap[StepInfo]] = defaultdict(KeyedHeap)
         self._hurried: list[StepInfo] = []
         self._reorder_s = 0.0
         self._crowded = False
@@ -51,22 +64,24 @@ class Pauses:
         """Whether the agent of this long call, which has ended, is to wait for room in a pool."""
         agent: AgentProgress = step.agent.notes
         line = use.line(agent.turn.tenant)
-        waiting = self._lines.get(line)
-        if line.running < line.limit and not waiting:
-            return False
+        bound = step.agent.turn.sandbox if not use.plan.cached else None
+        sandbox = self._fleet.members.get(bound or "")
+        waiting, fill = self._lines.get(sandbox or line), _fill(sandbox or line, use)
+        if fill < 1 and not waiting:
+            return self._let_go(sandbox)
         stretch = self._stretch(agent, use, now)
-        if waiting and line.running < PASSING * line.limit and stretch < waiting.peek()[0]:
-            return False
+        if waiting and fill < PASSING and stretch < waiting.peek()[0]:
+            return self._let_go(sandbox)
         size = agent.context_bytes - agent.shared_bytes
-        pause = self.paused[step] = _Pause(use, line, size, now)
-        self._lines[line].put(step, stretch)
+        pause = self.paused[step] = _Pause(use, line, size, now, sandbox)
+        self._lines[sandbox or line].put(step, stretch)
         self._count(step, pause, 1)
         agent.turn.stalled_s = now
         return True
 
     def withdraw(self, step: StepInfo) -> None:
         if (pause := self.paused.pop(step, None)) is not None:
-            self._lines[pause.line].discard(step)
+            self._lines[pause.sandbox or pause.line].discard(step)
             self._count(step, pause, -1)
 
     def hurry(self, sandbox: str) -> None:
@@ -83,11 +98,17 @@ class Pauses:
             while waiting:
                 key, step = waiting.peek()
                 margin = 1.0 if key > _FIRST else MARGIN if self._crowded else inf
-                if line.running >= margin * line.limit:
+                if _fill(line, self.paused[step].use) >= margin:
                     break
+                self._let_go(self.paused[step].sandbox)
                 self.withdraw(step)
                 released.append(step)
         return released
+
+    def _let_go(self, sandbox: Member | None) -> Literal[False]:
+        if sandbox:
+            sandbox.promised += COMING * self.hosts
+        return False
 
     def _count(self, step: StepInfo, pause: _Pause, change: int) -> None:
         self.bytes[pause.use] += change * pause.size
@@ -115,10 +136,18 @@ class Pauses:
             pause.line.paused += 1
             stretch = self._stretch(step.agent.notes, pause.use, now)
             overdue = now > pause.since_s + still_s + STALL_S  # Its siblings have kept on.
-            self._lines[pause.line].put(step, _FIRST if overdue else stretch)
+            self._lines[pause.sandbox or pause.line].put(step, _FIRST if overdue else stretch)
             if turn.outstanding > turn.paused:
                 turn.stalled_s = now
             elif now > turn.stalled_s + still_s and stretch < firsts.get(turn, (inf,))[0]:
                 firsts[turn] = stretch, step
         for turn, (_, step) in firsts.items():
-            self._lines[self.paused[step].line].put(step, _FIRST + turn.stalled_s - now)
+            pause = self.paused[step]
+            self._lines[pause.sandbox or pause.line].put(step, _FIRST + turn.stalled_s - now)
+
+
+def _fill(where: Line | Member, use: PoolUse) -> float:
+    """Agents pause from 1."""
+    if isinstance(where, Line):
+        return where.running / (use.plan.pause_at * where.limit)
+    return (where.steps + where.promised) / (use.plan.pause_at * where.instance.slots)

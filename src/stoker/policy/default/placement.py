@@ -12,7 +12,8 @@ from math import exp, inf
 from xxhash import xxh3_64_intdigest
 
 from stoker.policy.default.options import Options
-from stoker.policy.default.prices import Quote, load_time_s, miss_toll, need_of
+from stoker.policy.default.prices import Need, Quote, load_time_s, miss_toll, need_of, sharing
+from stoker.policy.default.readers import Readers
 from stoker.policy.default.store import FRESH_S, StoreWatch
 from stoker.policy.default.tables import remember
 from stoker.policy.fleet import Fleet, Member
@@ -63,6 +64,7 @@ class Placement:
         self.unreported: defaultdict[str, Unreported] = defaultdict(Unreported)
         self.quotes: dict[str, Quote] = {}
         self.stores: defaultdict[str, StoreWatch] = defaultdict(StoreWatch)
+        self.readers = Readers()
         self._fleet = fleet
         self._options = options
         self._holders: OrderedDict[int, OrderedDict[str, float]] = OrderedDict()
@@ -107,10 +109,17 @@ class Placement:
         whole_s = plan.costs.prefill(common_k, known_k)
         # For each server: the prefill that it would do again, and the time of its load.
         options: dict[Member, tuple[float, float]] = {}
+        needs: dict[Member, Need] = {}
         asked = None
         if plan.shared:
             anywhere = lost * whole_s, (1 - lost) * load_time_s(plan, known_k - common_k)
             options = dict.fromkeys(self._fleet.sample(step.pool, step.instance, SAMPLE), anywhere)
+            for name, count in self.readers.longest(prefixes[1:3]).items():
+                if (member := self._fleet.members.get(name)) and name != step.instance:
+                    shared_k = transcript.sizes[count] * plan.costs.k_per_byte - common_k
+                    needs[member] = sharing(need, plan, shared_k)
+                    load_s = load_time_s(plan, known_k - common_k - shared_k)
+                    options[member] = anywhere[0], (1 - lost) * load_s
             if home and step.notes.idle_s < FRESH_S:
                 options[home] = 0.0, 0.0
             if home and not self._options.migration:
@@ -118,7 +127,8 @@ class Placement:
             may_be_lost = step.home_count and step.notes.idle_s > DOUBT_AGE * plan.store_age_s
             in_doubt = max(lost, may_be_lost) * whole_s > DOUBT_S
             outlook.known_k, outlook.stored_k = known_k, known_k * (not in_doubt)
-            asked = home if in_doubt else None
+            is_back = step.home_count and step.agent.notes.chat != step.chat
+            asked = home if in_doubt or (is_back and step.notes.idle_s > FRESH_S / 2) else None
         else:
             home = home if step.home_count else None
             toll = miss_toll(plan) * (1 - lost) * whole_s
@@ -136,13 +146,18 @@ class Placement:
             options = {probing[0]: options[probing[0]]}
         for member, (miss_s, load_s) in options.items():
             quote = quotes.get(member.instance.name) or self._quote(member, plan)
-            if (cost := quote.cost(need, miss_s, load_s)) < outlook.quoted or best is None:
+            cost = quote.cost(needs.get(member, need), miss_s, load_s)
+            if cost < outlook.quoted or best is None:
                 best, outlook.quoted = member, cost
+        if best is not None and best in needs:  # Its controller does not count on a neighbour.
+            outlook.quoted = quotes[best.instance.name].cost(need, *options[best])
         if asked is not None:  # Only its home knows what the store has kept, and can offer it on.
             best = asked
         elif best is not None:
-            quotes[best.instance.name].book(need, options[best][0])
+            quotes[best.instance.name].book(needs.get(best, need), options[best][0])
         if best is not None:
+            if plan.shared and self._options.sharing:
+                self.readers.add(step, best.instance.name, prefixes[1:3])
             self._sent(prefixes, best, now)
         return best
 

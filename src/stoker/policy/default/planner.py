@@ -7,11 +7,12 @@ from collections.abc import Sequence
 from math import inf
 from statistics import fmean
 
+from stoker.config import SANDBOX_POOL
 from stoker.policy.default.estimates import Average
 from stoker.policy.default.limits import PoolLimit, add_up, share_out
 from stoker.policy.default.options import Options
 from stoker.policy.default.store import StorePlan, is_shared
-from stoker.policy.default.strain import Strain
+from stoker.policy.default.strain import PAUSE_AT_MAX, Headroom, Strain
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
 from stoker.policy.interface import Setting
 from stoker.protocol.costs import PRIOR, Costs, pooled
@@ -52,6 +53,7 @@ class GlobalPlanner:
         self._limits: defaultdict[str, PoolLimit] = defaultdict(PoolLimit)
         self._strains: defaultdict[str, Strain] = defaultdict(Strain)
         self._prices: defaultdict[str, Average] = defaultdict(lambda: Average(PRICE_S))
+        self._headroom = Headroom()
         self._stores: dict[str, StorePlan] = {}
         self._learnt: dict[str, Summary] = {}
         """Each host's newest summary that had tallies."""
@@ -140,6 +142,9 @@ class GlobalPlanner:
         self._limits[name].update(plan, loads, slots, demand, now)
         share_out(plan, demand, self._weights)
         plan.strain = self._strains[name].update(demand, now)
+        if name == SANDBOX_POOL and self._options.sandbox_pauses:
+            plan.pause_at = self._headroom.update(demand, plan.pressure, now)
+            plan.pausing = plan.pause_at < PAUSE_AT_MAX
         spare = 1 - (demand.late_per_s + 1e-9) / (SPENT * demand.bearable_per_s + 1e-9)
         factor = self._yields.get(name, 1.0) * (1 + ADAPTING * max(spare, -3.0))
         self._yields[name] = factor = min(max(factor, YIELD_MIN), YIELD_MAX)

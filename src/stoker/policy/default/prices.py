@@ -33,6 +33,9 @@ REPLIES_WITHOUT_STORE = 4
 """A chat that cannot move freely is placed for so many replies."""
 LOAD_SHARE = 0.2
 """Loading a context from a store takes about this share of its time in the prefill's matrices."""
+REREAD = 0.5
+"""What a prefix costs a further reader in the same batch, against the first. That is what a paged
+kernel took on an H200, whose second level of cache keeps the keys."""
 MEMORY_MAX = 0.97
 """Running requests need room to grow."""
 
@@ -87,6 +90,12 @@ def need_of(hint: Hint, plan: PoolPlan, k: float, common_k: float) -> Need:
     """Of a prompt of `k`, of which every server has the first `common_k`."""
     tokens = REPLY_TOKENS * (1 if plan.shared else REPLIES_WITHOUT_STORE)
     return Need(price_of(hint, plan, k), tokens, plan.costs.decode(k), hint.new_s, k - common_k)
+
+
+def sharing(need: Need, plan: PoolPlan, shared_k: float) -> Need:
+    """Where the batch already reads so much of its own part."""
+    decode_s = need.decode_s - (1 - REREAD) * plan.costs.decode_s_per_k * shared_k
+    return Need(need.price, need.tokens, decode_s, need.new_s, need.own_k - shared_k)
 
 
 def miss_toll(plan: PoolPlan) -> float:

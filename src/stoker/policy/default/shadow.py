@@ -31,8 +31,8 @@ REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
 CORRECTION = 0.02
 """A surprise moves the capacity this far, since stated sizes have been wrong."""
-STORE_LEAST = 0.2
-"""Of its stated size. A store may keep several copies, or serve other pools too."""
+STORE_CORRECTION, STORE_LEAST = 1.04, 0.1
+"""The same for a shared store, and the least share of its stated size. Often none is stated."""
 HITS_KEPT = 32
 REFRESH_FROM, REFRESH_BY = 0.7, 0.85
 """In a shared store's age of eviction. Until the second, a refresh waits for room in the GPU."""
@@ -249,11 +249,6 @@ class ShadowCache:
 
         Returns a time by which the cache was emptied: two contexts were gone, and none lasted."""
         error_k = 2 * self.block_k + context.k / 8
-        if self._store:
-            self._check_store(
-                context, cached_k + error_k > min(context.prompt_k, expected_k), cached_k
-            )
-            return -inf
         missed = cached_k < min(expected_k, context.prompt_k) - error_k
         if missed:
             self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP, 1.0)
@@ -271,6 +266,13 @@ class ShadowCache:
             if other.used_s <= emptied_s:
                 self._drop(other)
         return emptied_s
+
+    def check_store(self, kept: bool, own_k: float, found_k: float) -> None:
+        """A shared store had `found_k` of the `own_k` that a chat had brought. Only the sum of the
+        servers' capacities counts, so it need not be this one that expected it to be `kept`."""
+        if own_k > 4 * self.block_k and kept != (2 * found_k > own_k):
+            factor = 1 / STORE_CORRECTION if kept else STORE_CORRECTION
+            self.capacity_k = max(self.capacity_k * factor, self._stated_k * STORE_LEAST)
 
     def to_refresh(self, now: float) -> Context | None:
         """The next context that the engine would soon evict, and should not."""
@@ -326,21 +328,12 @@ class ShadowCache:
         fits = context.users or self.pinned_k + context.held_k < self._memory_k
         return now > used_s + (REFRESH_FROM if fits else REFRESH_BY) * store.store_age_s
 
-    def _check_store(self, context: Context, as_expected: bool, cached_k: float) -> None:
-        """Only a context that this server had last says how large the store is."""
-        if context.evicted and cached_k > context.shared_k + 2 * self.block_k:
-            self.capacity_k *= 1 + CORRECTION
-        elif context.count and not (context.evicted or as_expected):
-            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * STORE_LEAST)
-        context.evicted = False
-
     def _review_store(self, store: PoolPlan, working: list[Context], now: float) -> None:
         gone_s, self._price = now - store.store_age_s, store.least_worth
         while self._waste and self._waste[0][0] < gone_s:
             self._waste_k -= self._waste.popleft()[1]
         for context in (*self._doomed, *self._idle):
             if context.used_s < gone_s and not context.users:
-                context.evicted = True
                 self._drop(context)
         for context in [context for context in self._ended if not context.users]:
             self._waste_k += (left_k := context.stored_k)
