@@ -203,11 +203,13 @@ async def run(options, names, spec):
                         await measure(http, target, Case(2, 1), 1)
                         break
                     await asyncio.sleep(0.5)
+            if not spec.time_factor:  # Stoker starts its parsers with the first large requests.
+                await measure(http, target, CASES["2MB-8"], 2)
             target.pin(options.cores)
         before = targets["stoker"].cpu_s()
         await asyncio.sleep(options.seconds)
         idle = (targets["stoker"].cpu_s() - before).total() / options.seconds
-        print(f"the idle cluster takes {idle:.2f} cores")
+        print(f"the idle cluster takes {idle:.2f} cores", flush=True)
         for name in names * options.repeats:
             for label, target in ((it, targets[it]) for it in options.targets):
                 case = CASES[name]

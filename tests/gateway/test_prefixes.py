@@ -12,6 +12,8 @@ from stoker.gateway.apis import APIS
 from stoker.gateway.apis.reading import Seal
 from stoker.gateway.bodies import read_request
 from stoker.gateway.prefixes import KnownPrefixes
+from stoker.protocol.direct import seed_of
+from stoker.protocol.transcript import Transcript
 from tests.engines.mock import mocked, said
 from tests.gateway.test_apis import CHAT, MESSAGES, PICTURE, PNG, RESPONSES
 
@@ -138,7 +140,11 @@ async def test_a_chat_reads_the_same_with_and_without_what_is_known(path, is_tig
             assert str(raised.value) == str(error)
         else:
             request, was_known = await read(known, body, path)
-            assert replace(request, outline=None) == whole
+            assert replace(request, outline=None, transcript=None) == whole
+            if (quick := request.transcript) is not None:
+                fresh = Transcript(whole.messages, seed_of("ann"))
+                assert (quick.digests, quick.sizes) == (fresh.digests, fresh.sizes)
+                assert quick.messages == whole.messages
             hits += was_known
     known.close()
     assert hits > CHATS * (2 if is_tight else 5)

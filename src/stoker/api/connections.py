@@ -6,8 +6,8 @@ aiohttp has no option for most of this, so its protocol is extended, protected a
 import asyncio
 import socket
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, cast
 
@@ -20,6 +20,8 @@ HEAD_BYTES_MAX = 32 << 10
 READ_AHEAD_BYTES = 4 << 10
 """aiohttp stops reading a body that waits once it holds twice this, or 2,048 chunks."""
 READ_BYTES = 64 << 10
+WIDE_READ_BYTES = 512 << 10
+"""For a body that has room in the host's budget."""
 NARROW_WINDOW_BYTES = 16 << 10
 """TCP's window on loopback, until a handler reads a body that is not all here yet."""
 PIPELINED_MAX = 2
@@ -86,6 +88,9 @@ class Requests(web.RequestHandler):
         self._head_bytes = 0
         self._lingering: asyncio.TimerHandle | None = None
         self._narrow = hasattr(socket, "TCP_WINDOW_CLAMP")
+        self._is_clamped = False
+        self._expected = 0
+        """The length of the last body, while it has room and is being read."""
         self._census = census
         self.client_left = False
         self.tenant = ""
@@ -105,8 +110,32 @@ class Requests(web.RequestHandler):
         # With TLS, a transport whose client has just left has no socket.
         if self._narrow and self.transport and (raw := self.transport.get_extra_info("socket")):
             self._narrow = False
-            if raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP) < READ_BYTES:
-                raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, READ_BYTES)
+            clamp = raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP)
+            self._is_clamped = clamp <= NARROW_WINDOW_BYTES
+            self._clamp(READ_BYTES)
+
+    @contextmanager
+    def expecting(self, length: int) -> Iterator[None]:
+        """Around the reading of a body that has room for all of its length."""
+        self.widen_window()
+        self._clamp(WIDE_READ_BYTES)
+        self._expected = length
+        try:
+            yield
+        finally:
+            self._expected = 0
+            self._clamp(READ_BYTES)
+
+    def _clamp(self, size: int) -> None:
+        if self._is_clamped and self.transport and (raw := self.transport.get_extra_info("socket")):
+            with suppress(OSError):
+                raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, size)
+
+    @property
+    def body_room(self) -> int:
+        """How much to read next. What follows a body has no room."""
+        owed = self._expected - self._last_body.total_bytes if self._last_body else 0
+        return max(owed, READ_BYTES)
 
     def client_waits(self) -> bool:
         return (
@@ -184,7 +213,7 @@ class PacedConnection(asyncio.BufferedProtocol):
         buffer: memoryview,
         tenant_named_in: Callable[[bytes], str],
     ) -> None:
-        """All of a server's connections share one `buffer`, of `READ_BYTES`."""
+        """All of a server's connections share one `buffer`, of `WIDE_READ_BYTES`."""
         self._buffer = buffer
         self._tenant_named_in = tenant_named_in
         self._requests = make_requests()
@@ -198,7 +227,7 @@ class PacedConnection(asyncio.BufferedProtocol):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         requests = self._requests
-        return self._buffer[: requests.head_room] if requests.awaits_head else self._buffer
+        return self._buffer[: requests.head_room if requests.awaits_head else requests.body_room]
 
     def buffer_updated(self, nbytes: int) -> None:
         requests, data = self._requests, bytes(self._buffer[:nbytes])

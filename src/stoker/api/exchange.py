@@ -16,7 +16,7 @@ from stoker.api.bodies import ErrorBody, Problem
 from stoker.api.budget import FREE_BYTES, Reservation
 from stoker.api.checks import decode_body as decode_body
 from stoker.api.checks import is_quick_to_parse, too_large
-from stoker.api.connections import Requests
+from stoker.api.connections import WIDE_READ_BYTES, Requests
 from stoker.api.parsing import Parsers, joined
 from stoker.api.replies import Headers, small_reply
 from stoker.errors import BadRequest, Refused, StokerError, Unauthorized, Unavailable
@@ -63,7 +63,14 @@ async def read_body(
             return request.content.read_nowait()
         await room.reserve_for_upload(length)
         if room.size:  # It has room for all, so its socket need not pause after each read.
-            request.content.set_read_chunk_size(PIECE_BYTES // 2)
+            request.content.set_read_chunk_size(WIDE_READ_BYTES)
+            with cast(Requests, request.protocol).expecting(length):
+                return await _read_pieces(request, encoding, most)
+    return await _read_pieces(request, encoding, most)
+
+
+async def _read_pieces(request: web.Request, encoding: str, most: int) -> bytes:
+    room = request[ROOM]
     pieces, size = [], 0
     async with aclosing(_received(request, most)) as received:
         async for piece in received if encoding == "identity" else _inflated(received, encoding):

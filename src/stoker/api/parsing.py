@@ -15,6 +15,7 @@ import subprocess
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import AsyncExitStack
 from functools import cache
 from typing import Any, TypeVar, get_type_hints
 
@@ -25,6 +26,8 @@ from stoker.limits import MIB
 
 WORKERS_MAX = 4
 """A tenant uses one at a time, so it takes this many tenants to make another wait."""
+SPARE_WORKERS = 2
+"""These take the jobs that would wait for their own tenant's, and no tenant relies on them."""
 IDLE_S = 600.0
 """An unused worker ends after this long."""
 
@@ -104,6 +107,10 @@ class Parsers:
         self._idle: list[_ParserProcess] = []
         self._slots = asyncio.Semaphore(WORKERS_MAX)
         self._tenants = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        self._spares = asyncio.Semaphore(SPARE_WORKERS)
+        self._lines = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(1 + SPARE_WORKERS)
+        )
 
     async def call(
         self, tenant: str, function: Callable[..., T], data: bytes, args: Sequence[object] = ()
@@ -112,7 +119,10 @@ class Parsers:
         its arguments and result cross as MessagePack. A `StokerError` from it is raised here."""
         encoded = [msgspec.Raw(msgspec.msgpack.encode(arg)) for arg in args]
         job = _ParseJob(f"{function.__module__}:{function.__qualname__}", encoded)
-        async with self._tenants[tenant], self._slots:
+        async with self._lines[tenant], AsyncExitStack() as held:
+            has_spare = self._tenants[tenant].locked() and not self._spares.locked()
+            for turn in (self._spares,) if has_spare else (self._tenants[tenant], self._slots):
+                await held.enter_async_context(turn)
             try:
                 outcome = await self._run(job, data)
             except OSError as error:

@@ -22,7 +22,7 @@ from stoker.api import openapi, queries
 from stoker.api.accepting import Acceptor
 from stoker.api.access import CALLER, Access, UnknownToken
 from stoker.api.budget import Budget
-from stoker.api.connections import READ_BYTES, Census, PacedConnection, Requests
+from stoker.api.connections import WIDE_READ_BYTES, Census, PacedConnection, Requests
 from stoker.api.exchange import (
     ERROR_SHAPES,
     PARSERS,
@@ -321,7 +321,7 @@ def _acceptor(ctx: NodeContext, runner: web.AppRunner) -> Acceptor:
         access_log=None,
         keepalive_timeout=IDLE_CONNECTION_S,
     )
-    timeshare, buffer = runner.app[_TIMESHARE], memoryview(bytearray(READ_BYTES))
+    timeshare, buffer = runner.app[_TIMESHARE], memoryview(bytearray(WIDE_READ_BYTES))
     protocol = partial(PacedConnection, make_requests, timeshare, buffer, access.tenant_named_in)
     connect = asyncio.get_running_loop().connect_accepted_socket
     build = partial(connect, protocol, ssl=_https(ctx.cluster.tls))

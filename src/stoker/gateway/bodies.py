@@ -56,6 +56,8 @@ class ChatRequest(Struct):
     fingerprint: str
     """Empty unless the request has an idempotency key."""
     outline: Outline | None = None
+    transcript: Any = None
+    """The `Transcript` of a long chat, which `KnownPrefixes` makes without hashing all of it."""
 
     @property
     def size(self) -> int:

@@ -11,6 +11,7 @@ import asyncio
 import hmac
 import re
 import secrets
+from array import array
 from bisect import bisect_left
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -25,6 +26,8 @@ from stoker.errors import StokerError
 from stoker.gateway.bodies import CONTAINERS_MAX, MESSAGES_MAX, ChatRequest
 from stoker.gateway.outlines import Cut, Stub
 from stoker.limits import DIRECT_REQUEST_BYTES_MAX, MIB
+from stoker.protocol.direct import seed_of
+from stoker.protocol.transcript import Transcript
 
 BLOCK_BYTES = 32 << 10
 """A chat is found by the digest of its whole blocks, so a shorter one is not remembered."""
@@ -34,7 +37,7 @@ IDLE_S = 600.0
 _TRIED_MAX = 8
 """Chats that differ only within their last block each cost a hash of that block."""
 _NONCE, _TAG_BYTES = bytes(12), 16
-_MESSAGE_BYTES, _CHAT_BYTES = 80, 2000
+_MESSAGE_BYTES, _CHAT_BYTES = 96, 2000
 """What each takes in memory, beside its text."""
 
 Reader = Callable[[bytes, Stub], Awaitable[ChatRequest]]
@@ -51,6 +54,10 @@ class _Chat:
     containers: int
     """No fewer than the lists and objects in the client's JSON of it."""
     read_s: float
+    first: int
+    digests: "array[int]"
+    sizes: "array[int]"
+    """Those of the request's transcript, in which `messages` began at `first`."""
     size: int = 0
     prefixes: list["_Prefix"] = field(default_factory=list)
 
@@ -135,7 +142,7 @@ class KnownPrefixes:
                 request = await read(body[:start] + json + body[start + known.cut.size :], stub)
                 if _fill_in(request, known, len(json)):
                     self._forget(tenant, known.chat)
-                    self._remember(tenant, request, digests)
+                    self._remember(tenant, request, digests, known)
                     return request, True
         request = await read(body, Stub(list_name, start))
         self._remember(tenant, request, digests)
@@ -150,17 +157,28 @@ class KnownPrefixes:
         tried = islice(newest_first, _TRIED_MAX)
         return next((it for it in tried if digests.of_first(it.cut.size) == it.digest), None)
 
-    def _remember(self, tenant: str, request: ChatRequest, digests: _Digests) -> None:
+    def _remember(
+        self, tenant: str, request: ChatRequest, digests: _Digests, known: _Prefix | None = None
+    ) -> None:
         outline, request.outline = request.outline, None
         if not (outline and (cuts := [it for it in outline.cuts if it.size >= BLOCK_BYTES])):
             return
         first, now = outline.opening, asyncio.get_running_loop().time()
+        transcript = request.transcript = Transcript(seed=seed_of(tenant))
+        if known and known.chat.first == first:
+            transcript.extend(request.messages[:first])
+            same = request.messages[first : first + known.cut.count]
+            transcript.extend_known(same, known.chat.digests, known.chat.sizes)
+        transcript.extend(request.messages[len(transcript) :])
         chat = _Chat(
             request.messages[first : first + cuts[-1].count],
             _moved(request.replies, -first),
             _moved(outline.users, -first),
             outline.containers,
             now,
+            first,
+            transcript.digests[:],
+            transcript.sizes[:],
         )
         own = self._tenants.setdefault(tenant, _TenantChats())
         for cut in cuts:

@@ -154,6 +154,7 @@ class _Gateway:
             next(filter(None, map(header, _SESSION_HEADERS)), chat.session),
             next(filter(None, map(header, _AGENT_HEADERS)), ""),
             chat.pool, chat.messages, chat.options, chat.replies, chat.turn_from, listener,
+            chat.transcript,
         )  # fmt: skip
         try:
             result = await asyncio.wait_for(self._direct.call(call), chat.timeout_s)

@@ -34,6 +34,12 @@ class DirectCall(Struct, gc=False):
     """The position of the user's last message."""
     listener: Any
     """A `Listener` or None. It is None between hosts."""
+    transcript: Any = None
+    """That of `messages`, made with `seed_of`, if the gateway has one. None between hosts."""
+
+
+def seed_of(tenant: str) -> int:
+    return xxh3_64_intdigest(tenant.encode())
 
 
 class CallFor(Wire):

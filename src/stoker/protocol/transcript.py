@@ -59,6 +59,16 @@ class Transcript:
         self.digests.extend([digest := xxh3_64_intdigest(message, digest) for message in rest])
         self.sizes.extend(accumulate(map(len, rest), initial=self.sizes.pop()))
 
+    def extend_known(self, messages: list[bytes], digests: array[int], sizes: array[int]) -> None:
+        """As `extend`, for messages that came next in the transcript that these were of. They are
+        hashed again only if what comes before them is not the same."""
+        at, end = len(self.messages), len(self.messages) + len(messages)
+        if not (end < len(digests) and digests[at] == self.digests[-1]):
+            return self.extend(messages)
+        self.messages += messages
+        self.digests += digests[at + 1 : end + 1]
+        self.sizes += sizes[at + 1 : end + 1]
+
     def starts_with(self, count: int, digest: int) -> bool:
         return count < len(self.digests) and self.digests[count] == digest
 

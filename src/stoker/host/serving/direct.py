@@ -6,8 +6,6 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from functools import partial
 
-from xxhash import xxh3_64_intdigest
-
 from stoker.config import SANDBOX_POOL
 from stoker.errors import OverBudget, Refused, Unavailable
 from stoker.host.core.direct import root_of
@@ -19,7 +17,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving.admission import REFUSALS_MAX, AdmissionControl
 from stoker.host.serving.homes import Homes, Keys
 from stoker.host.serving.spreading import Call, Spreader
-from stoker.protocol.direct import DirectCall, Home
+from stoker.protocol.direct import DirectCall, Home, seed_of
 from stoker.protocol.outcomes import Result
 from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS
 from stoker.protocol.transcript import Transcript
@@ -93,8 +91,10 @@ class DirectService:
         rt, tenant = self._rt, call.tenant
         if refusal := await self._budgets.refusal(tenant):
             raise OverBudget(refusal)
-        transcript = Transcript(seed=xxh3_64_intdigest(tenant.encode()))
-        transcript.extend(call.messages)
+        transcript, call.transcript = call.transcript, None
+        if transcript is None:
+            transcript = Transcript(seed=seed_of(tenant))
+            transcript.extend(call.messages)
         keys = Keys(call, transcript)
         home, count = self.homes.claim(call, keys)
         if first := not (call.replies or home or self.homes.is_admitted(tenant, keys)):

@@ -121,7 +121,7 @@ class Spreader:
         session, agent = (
             id.encode(errors="backslashreplace").decode() for id in (call.session, call.agent)
         )
-        sent = replace(call, session=session, agent=agent, listener=None)
+        sent = replace(call, session=session, agent=agent, listener=None, transcript=None)
         request = CallFor(sent, next(self._serials))
         if call.listener:
             request.stream_to = self._ctx.endpoint.address
