@@ -163,6 +163,8 @@ class ClusterConfig(_Table, kw_only=True):
     allow_open: bool = False
     """Lets a cluster that has had tokens start with none. It is off, so that a lost or older file
     cannot open a cluster. Turn it on to give tokens up. See journal/data-folders.md."""
+    allowed_origins: tuple[str, ...] = ()
+    """The origins, such as `https://app.example.com`, whose pages may call the API with a token."""
     allow_media_urls: bool = False
     """Lets gateway clients name media by address, which the engine then fetches. It is off, since a
     client could so reach the engine's own network and files. Turn it on if the engines restrict

@@ -3,6 +3,7 @@
 Both are kept in the table of settings that every node reads with the membership.
 """
 
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
@@ -120,6 +121,8 @@ class Tenants(dict[str, TenantConfig]):
         self.restore_token: RestoreToken | None = None
         self.catch_up: Callable[[], Awaitable[None]] | None = None
         """A host sets this. It brings the table up to date, or raises `Unavailable`."""
+        self.signing_key = b""
+        """A host sets this. It signs user tokens, and is the same in every cell."""
         self.on_heard: Callable[[], None] = lambda: None
         self.save_note: Callable[[], Awaitable[None]] | None = None
         """A host that has a disk sets this. It returns once its note of revocations is there."""
@@ -185,6 +188,8 @@ class Tenants(dict[str, TenantConfig]):
             or (credential.operator and not self.is_operator(credential.digest))
         ):
             raise Unauthorized("the bearer token is not known, or has lost its rights")
+        if credential is not None and credential.expires_at and credential.expires_at < time.time():
+            raise Unauthorized("the user token has expired")
 
     def is_operator(self, digest: str) -> bool:
         """Say whether a token of `by_digest` has an operator's rights."""

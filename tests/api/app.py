@@ -111,3 +111,16 @@ async def printer(lines: int, width: int, pause: bool = False) -> None:
     if pause:
         await stoker.receive(Any)
     stoker.emit("printed")
+
+
+@app.agent
+async def assistant(request: str) -> None:
+    """Works until it is stopped, as the example's does."""
+    with stoker.label("dev"):
+        work = print_lines(100_000, 1)
+    await stoker.receive(str)
+    work.cancel()
+    await asyncio.wait([work])
+    if await stoker.ask_user("Keep it?", returns=bool):
+        stoker.emit({"answer": request})
+    await stoker.receive(str)

@@ -54,6 +54,7 @@ class Rig:
             node=replace(self.ctx.node, http=f"127.0.0.1:{port}"),
         )
         self.ctx.tenants.verify = ctx.tenants.verify  # A real host shares its front's tokens.
+        ctx.tenants.signing_key = self.ctx.tenants.signing_key
         task = self.spawn(serve(ctx, sessions or self.host))
         while True:
             await asyncio.sleep(0.005)

@@ -119,7 +119,7 @@ async def test_a_tenant_that_becomes_an_operator_never_takes_anothers_session_fo
 
 
 async def test_the_fleet_is_for_operators(url):
-    own = "/v1/sessions", "/v1/usage"
+    own = "/v1/sessions", "/v1/usage", "/v1/user-tokens"
     calls = [(route.method, path_of(route)) for route in ROUTES if not route.path.startswith(own)]
     calls += [("GET", f"/metrics{part}") for part in ("", "/cluster", "/usage")]
     async with aiohttp.ClientSession(url) as http:

@@ -11,6 +11,7 @@ from stoker.api.budget import FREE_BYTES
 from stoker.api.streams import EventStreamDecoder
 from stoker.api.viewers import EventStream
 from stoker.client import AsyncClient, Provisional
+from stoker.errors import Unavailable
 from tests.api.rig import Proxy, running, wait_for
 
 
@@ -64,6 +65,23 @@ async def test_a_stream_that_broke_before_any_text_is_resumed_with_what_it_misse
         async with http.get("/v1/sessions/s/stream?tokens=1", headers=headers) as response:
             frame = await response.content.readuntil(b"\n\n")
     assert comment == ":" and json.loads(frame.partition(b"data: ")[2])["text"] == text_of(3, 3)
+
+
+async def test_a_new_client_goes_on_with_the_text_of_one_that_gave_up(rig):
+    proxy, pieces = Proxy(), []
+    async with AsyncClient(await proxy.start(rig, rig.url), timeout_s=0.1) as client:
+        session = await client.open("printer", {"lines": 60, "width": 3, "pause": True})
+        await session.send(1)
+        with pytest.raises(Unavailable):
+            async for item in session.stream():
+                pieces.append((item.offset, item.text))
+                proxy.flowing.clear()
+    async with AsyncClient(rig.url) as client:
+        await (again := client.session(session.id)).send(1)
+        async for item in again.stream(text_after=session.text_cursor):
+            if isinstance(item, Provisional):
+                pieces.append((item.offset, item.text))
+    assert joined(pieces) == text_of(60, 3)
 
 
 async def test_the_client_gets_each_word_once_though_its_connections_break(rig):

@@ -1,6 +1,8 @@
 """Who is calling, and whether a browser was tricked into it."""
 
+import hmac
 import re
+import time
 from functools import lru_cache
 from hashlib import sha256
 from typing import NamedTuple
@@ -8,9 +10,10 @@ from typing import NamedTuple
 from aiohttp import web
 from yarl import URL
 
+from stoker.api import grants
 from stoker.api.checks import DEFAULT_TENANT, check_name
 from stoker.config import is_loopback
-from stoker.errors import BadRequest, Forbidden, Unauthorized
+from stoker.errors import BadRequest, Forbidden, Unauthorized, Unavailable
 from stoker.protocol.requests import CREDENTIAL, Credential
 from stoker.settings import Tenants
 
@@ -21,6 +24,8 @@ class Caller(NamedTuple):
     tenant: str
     """The tenant that its new sessions belong to, unless an operator names another."""
     operator: bool
+    grant: grants.Grant | None = None
+    """All that it may do, if it has a user token."""
 
     def scope(self, named: str | None) -> str | None:
         """The tenant whose sessions a request may see. None is every tenant."""
@@ -97,6 +102,8 @@ class Access:
         # Anthropic's clients send their key in a header of its own.
         if scheme.lower() != "bearer" and not (token := request.headers.get("X-Api-Key", "")):
             raise Unauthorized("this cluster needs a token: send `Authorization: Bearer TOKEN`")
+        if token.startswith(grants.PREFIX) and (claims := grants.claims_in(token)):
+            return self._identify_user(token.strip(), claims)
         # The look-up's timing tells of the digest only, which is of no help in finding a token.
         digest = sha256(token.strip().encode(errors="replace")).hexdigest()
         if (name := self._by_digest.get(digest)) is None:
@@ -107,5 +114,39 @@ class Access:
                 )
             raise UnknownToken("the bearer token is not known to this cluster")
         caller = Caller(name, self._tenants.is_operator(digest))
-        CREDENTIAL.set(Credential(digest, *caller))
+        CREDENTIAL.set(Credential(digest, name, caller.operator))
         return caller
+
+    def mint(self, grant: grants.Grant) -> grants.UserToken:
+        """A user token of the tenant whose own token this task's request has."""
+        if (credential := CREDENTIAL.get()) is None:
+            raise BadRequest("this cluster has no tokens, so it has no user tokens either")
+        if credential.digest != self._digest_of(credential.tenant):
+            raise Forbidden("the token that a restore printed cannot mint user tokens")
+        claims = grants.Claims(credential.tenant, time.time() + grant.ttl_s, grant)
+        token = grants.sign(claims, self._secret(), credential.digest)
+        return grants.UserToken(token, claims.expires_at)
+
+    def _identify_user(self, token: str, claims: grants.Claims) -> Caller:
+        digest = self._digest_of(claims.tenant)
+        signed = grants.sign(claims, self._secret(), digest)
+        if not (digest and hmac.compare_digest(signed.encode(), token.encode(errors="replace"))):
+            raise UnknownToken("the user token is not valid, or its tenant's token has ended")
+        self._tenants.verify(
+            credential := Credential(digest, claims.tenant, False, claims.expires_at)
+        )
+        CREDENTIAL.set(credential)
+        return Caller(claims.tenant, False, claims.grant)
+
+    def _digest_of(self, tenant: str) -> str:
+        """Empty unless it has a token that is accepted."""
+        digest = config.token_sha256 if (config := self._tenants.get(tenant)) else ""
+        return digest if self._by_digest.get(digest) == tenant else ""
+
+    def _secret(self) -> bytes:
+        if not self._tenants.signing_key:
+            raise Unavailable("this node has not read the key of user tokens from the ledger")
+        return self._tenants.signing_key
+
+
+ACCESS = web.AppKey("access", Access)

@@ -5,10 +5,11 @@ from typing import TypeVar
 from aiohttp import web
 
 from stoker.api import queries
-from stoker.api.access import CALLER
+from stoker.api.access import ACCESS, CALLER
 from stoker.api.checks import check_name, check_unambiguous, decode_body
-from stoker.api.exchange import read_body
+from stoker.api.exchange import read_body, reply
 from stoker.api.files import ROUTES
+from stoker.api.grants import Grant, UserToken
 from stoker.api.routes import _ask_once, _operate, _route, _survey
 from stoker.config import InstanceConfig
 from stoker.errors import TooLarge
@@ -63,6 +64,13 @@ async def remove_tenant(request: web.Request, query: queries.Query) -> web.Strea
 async def enable_tokens(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
     """Accept again the tokens that a restore has disabled: one tenant's, or else all."""
     return await _operate(request, op.EnableToken(request[CALLER].scope(query.tenant) or ""))
+
+
+@_route("POST /v1/user-tokens", queries.Query, UserToken, Grant)
+async def mint_user_token(request: web.Request, query: queries.Query) -> web.StreamResponse:
+    """Make a short-lived token for one session or group of the caller's own tenant."""
+    (grant := await _settings(request, Grant)).check()
+    return await reply(request, request.app[ACCESS].mint(grant))
 
 
 @_route("GET /v1/servers", queries.Query, op.ServerList, for_operators=True)

@@ -7,6 +7,8 @@ from functools import lru_cache
 
 from aiohttp import HttpVersion11, web
 
+from stoker.api.origins import ORIGIN_HEADERS
+
 Headers = tuple[tuple[str, str], ...]
 
 _HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n%b\r\n%b"
@@ -37,4 +39,5 @@ class _Prewritten(web.StreamResponse):
 def small_reply(request: web.Request, json: bytes, headers: Headers = ()) -> web.StreamResponse:
     if request.version != HttpVersion11 or not request.keep_alive or request.method == "HEAD":
         return web.Response(body=json, content_type="application/json", headers=headers)
+    headers += request.get(ORIGIN_HEADERS, ())
     return _Prewritten(_HEAD % (len(json), _other_headers(int(time.time()), headers), json))

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from stoker.api import bodies, queries
+from stoker.api import bodies, grants, queries
 from stoker.api.access import CALLER
 from stoker.api.budget import FREE_BYTES
 from stoker.api.checks import (
@@ -35,7 +35,7 @@ from stoker.api.exchange import (
 from stoker.api.polls import SharedPolls
 from stoker.api.streams import DELETED_ID, EVENT_AT_HEADER
 from stoker.api.viewers import EventStream
-from stoker.errors import BadRequest, NotFound
+from stoker.errors import BadRequest, Forbidden, NotFound
 from stoker.observe.overview import Overview
 from stoker.observe.watch import OverviewCache
 from stoker.protocol import requests
@@ -115,10 +115,22 @@ def _cursor_at(request: web.Request) -> float:
 
 
 async def _read_message(request: web.Request, query: queries.Writing) -> bytes:
-    value = await parse(request, check_message, await read_body(request))
+    value = await parse(request, check_message, await _read_json(request))
     if not query.notes:
         refuse_envelope(value)
+    await _admit_files(request, value)
     return value
+
+
+async def _read_json(request: web.Request) -> bytes:
+    if request[CALLER].grant:
+        return await read_body(request, most=grants.BODY_BYTES_MAX)
+    return await read_body(request)
+
+
+async def _admit_files(request: web.Request, json: bytes) -> None:
+    if grant := request[CALLER].grant:
+        grant.admit_files_of(await parse(request, grants.sessions_named_in, json))
 
 
 async def _ask(
@@ -205,7 +217,7 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     """Open a session. Repeating it is safe; the same id with other arguments is a conflict.
     A full cluster answers 429: come back after `retry_after_s`, with the ticket."""
     session, tenant = _session(request, query)
-    body = await read_body(request)
+    body = await _read_json(request)
     agent, args, ticket, labels, keep = await parse(request, bodies.read_opening, body)
     if not query.notes and ENVELOPE_OPENING in args:
         await parse(request, refuse_envelopes, args)
@@ -214,6 +226,12 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     exclusive = request[CALLER].operator
     question = requests.Open(session, tenant, agent, args, ticket, query.stream, exclusive)
     question.labels, question.keep = labels, keep
+    if grant := request[CALLER].grant:
+        grant.admit_agent(agent)
+        await _admit_files(request, args)
+        if keep:
+            raise Forbidden("a user token may not open a session that never expires")
+        question.group_max = grant.sessions_max if grant.group else 0
     return await _answer(request, _pinned(request, question, query))
 
 

@@ -20,7 +20,7 @@ from aiohttp.typedefs import Handler
 
 from stoker.api import openapi, queries
 from stoker.api.accepting import Acceptor
-from stoker.api.access import CALLER, Access, UnknownToken
+from stoker.api.access import ACCESS, CALLER, Access, UnknownToken
 from stoker.api.budget import Budget
 from stoker.api.connections import WIDE_READ_BYTES, Census, PacedConnection, Requests
 from stoker.api.exchange import (
@@ -34,6 +34,7 @@ from stoker.api.exchange import (
 )
 from stoker.api.occupancy import Occupancy
 from stoker.api.operations import ROUTES
+from stoker.api.origins import add_origin_headers, note_origin
 from stoker.api.parsing import Parsers
 from stoker.api.polls import SharedPolls
 from stoker.api.routes import POLLS, SESSIONS, SHARDS, SURVEYS, WATCH
@@ -62,7 +63,7 @@ IDLE_CONNECTION_S = 75.0
 
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
-_ACCESS = web.AppKey("access", Access)
+_ORIGINS = web.AppKey[frozenset[str]]("origins")
 _REFUSAL = web.RequestKey("refusal", StokerError)
 _BUDGET = web.AppKey("budget", Budget)
 _TIMESHARE = web.AppKey("timeshare", TimeShare)
@@ -100,11 +101,11 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     app, tenant = request.app, ""
     try:
         try:
-            caller = app[_ACCESS].identify(request)
+            caller = app[ACCESS].identify(request)
         except UnknownToken:
             if request.path in _OPEN_TO_ALL:
                 raise
-            caller = await app[_ACCESS].identify_anew(request)
+            caller = await app[ACCESS].identify_anew(request)
         request[CALLER] = caller
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
     except StokerError as error:
@@ -140,13 +141,20 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
     """Admit the caller, and give every failure its route's shape."""
     shape = request.app[ERROR_SHAPES].get(request.path)
     try:
-        access = request.app[_ACCESS]
+        access = request.app[ACCESS]
         access.check_origin(request)
+        if (origins := request.app[_ORIGINS]) and (
+            leave := note_origin(request, origins)
+        ) is not None:
+            return leave
         if request.path in _OPEN_TO_ALL:
             return await handler(request)
         if _REFUSAL in request:
             raise request.pop(_REFUSAL)
         caller, occupancy = request[CALLER], request.app[_OCCUPANCY]
+        if caller.grant:
+            route, id = _label(request.match_info.route), request.match_info.get("id")
+            caller.grant.admit(route, id, request.query.get("group"))
         try:
             occupancy.enter(caller)
         except Unavailable as error:
@@ -238,13 +246,16 @@ async def _page(request: web.Request) -> web.Response:
 
 def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount]) -> web.Application:
     app = web.Application(middlewares=[_guard])
-    app[_ACCESS] = Access(ctx.tenants)
+    app[ACCESS] = Access(ctx.tenants)
+    app[_ORIGINS] = frozenset(ctx.cluster.allowed_origins)
+    if app[_ORIGINS]:
+        app.on_response_prepare.append(add_origin_headers)
     app[_BUDGET] = Budget(ctx.warnings)
-    app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[_ACCESS].has_tokens else SLICE_MAX_S)
+    app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[ACCESS].has_tokens else SLICE_MAX_S)
     app[ERROR_SHAPES] = {}
     app[PARSERS] = Parsers()
     app[_OCCUPANCY] = Occupancy(
-        resource.getrlimit(resource.RLIMIT_NOFILE)[0], app[_ACCESS].has_tokens
+        resource.getrlimit(resource.RLIMIT_NOFILE)[0], app[ACCESS].has_tokens
     )
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
     app.router.add_get("/health", _health)
@@ -312,7 +323,7 @@ def _open_traces(ctx: NodeContext) -> Traces | None:
 
 def _acceptor(ctx: NodeContext, runner: web.AppRunner) -> Acceptor:
     assert runner.server
-    access, census = runner.app[_ACCESS], Census(runner.app[_OCCUPANCY].connections_max)
+    access, census = runner.app[ACCESS], Census(runner.app[_OCCUPANCY].connections_max)
     make_requests = partial(
         Requests,
         runner.server,
@@ -349,7 +360,7 @@ async def serve(
     app = _build(ctx, sessions, mounts)
     app[_HAS_APP] = has_app
     app[SHARDS] = shards, ctx.cluster.shards
-    if not is_loopback(host) and not app[_ACCESS].has_tokens:
+    if not is_loopback(host) and not app[ACCESS].has_tokens:
         raise ConfigError(
             f"{ctx.node.name} would serve {ctx.node.http} to anyone: beyond loopback, give a"
             " tenant a `token_sha256`"

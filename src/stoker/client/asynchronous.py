@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar, cast
 from msgspec import Raw, UnsetType, json
 from msgspec.structs import replace
 
-from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
+from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, TextCursor, Timeline
 from stoker.api.checks import (
     PAGE_SESSIONS_MAX,
     check_agents,
@@ -25,6 +25,7 @@ from stoker.api.checks import (
     check_question,
     check_session_key,
 )
+from stoker.api.grants import Grant, UserToken
 from stoker.client import files
 from stoker.client.errors import PartialListing, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover, doubting
@@ -252,6 +253,23 @@ class AsyncClient(OperatorMethods):
             raise PartialListing(found, sorted(unreadable))
         return found
 
+    async def user_token(
+        self,
+        *,
+        group: str = "",
+        session: str = "",
+        agents: Sequence[str] = (),
+        sessions_max: int = 100,
+        templates: Sequence[str] = (),
+        ttl_s: float = 900.0,
+    ) -> UserToken:
+        """A token for a browser, with which to use one session of this tenant or those of one
+        group. It opens only `agents`, and ends after `ttl_s`, or when this client's token does."""
+        if isinstance(agents, str) or isinstance(templates, str):
+            raise BadRequest("`agents` and `templates` are lists of names")
+        grant = Grant(group, session, tuple(agents), sessions_max, tuple(templates), ttl_s)
+        return await self._failover.call(lambda link: link.mint(grant))
+
     async def overview(self) -> Overview:
         """For operators: the cluster at a glance, and what is wrong with it."""
         return await self._failover.call(lambda link: link.overview())
@@ -317,7 +335,17 @@ class AsyncSession:
     A handle keeps to the first session that it finds, and never reaches a later one with that id.
     """
 
-    __slots__ = ("_client", "_generation", "_last", "_unread", "cursor", "id", "refusals", "tenant")
+    __slots__ = (
+        "_client",
+        "_generation",
+        "_last",
+        "_unread",
+        "cursor",
+        "id",
+        "refusals",
+        "tenant",
+        "text_cursor",
+    )
 
     def __init__(self, client: AsyncClient, id: str, tenant: str | None) -> None:
         self._client = client
@@ -328,6 +356,7 @@ class AsyncSession:
         self.id = id
         self.tenant = tenant
         self.cursor = 0
+        self.text_cursor = ""
         self.refusals = 0
 
     def __repr__(self) -> str:
@@ -400,14 +429,20 @@ class AsyncSession:
                     yield item
 
     def stream(
-        self, returns: type[T] = ANY, *, after: int | None = None, agents: Sequence[str] = ()
+        self,
+        returns: type[T] = ANY,
+        *,
+        after: int | None = None,
+        agents: Sequence[str] = (),
+        text_after: str = "",
     ) -> AsyncGenerator[Event[T] | Provisional]:
         """As `events`, with the live text of the calls under way, each from its start. `agents`
-        limits that to the calls of these agents' paths, or with these labels."""
+        limits that to the calls of these agents' paths, or with these labels. To go on with the
+        text of a stream that raised, give its handle's `text_cursor` as `text_after`."""
         names = [agents] if isinstance(agents, str) else agents
         if any("," in name or not name for name in names):
             raise BadRequest("a name in `agents` cannot be empty or hold a comma")
-        return self._follow(returns, after, "", check_agents(",".join(names)))
+        return self._follow(returns, after, text_after, check_agents(",".join(names)))
 
     async def drop_events(self, through: int | None = None) -> Status:
         """Forget the events up to `through` (or `cursor`), so that they no longer count towards the
@@ -577,6 +612,8 @@ class AsyncSession:
                     yield self._deliver(item, returns)
                 elif isinstance(item, Provisional):
                     yield item
+                elif isinstance(item, TextCursor):
+                    self.text_cursor = item.value
                 elif isinstance(item, Status) and item.state in ("failed", "parked"):
                     raise SessionFailed(item)
 

@@ -161,6 +161,10 @@ class Session(_Blocking):
     def cursor(self, seq: int) -> None:
         self._twin.cursor = seq
 
+    @property
+    def text_cursor(self) -> str:
+        return self._twin.text_cursor
+
     send = _blocking(AsyncSession.send)
     answer = _blocking(AsyncSession.answer)
     status = _blocking(AsyncSession.status)
@@ -196,9 +200,16 @@ class Session(_Blocking):
         return self._thread.iterate(self._twin.events(returns, after=after))
 
     def stream(
-        self, returns: type[T] = ANY, *, after: int | None = None, agents: Sequence[str] = ()
+        self,
+        returns: type[T] = ANY,
+        *,
+        after: int | None = None,
+        agents: Sequence[str] = (),
+        text_after: str = "",
     ) -> Generator[Event[T] | Provisional]:
-        return self._thread.iterate(self._twin.stream(returns, after=after, agents=agents))
+        return self._thread.iterate(
+            self._twin.stream(returns, after=after, agents=agents, text_after=text_after)
+        )
 
 
 class Client(_Blocking):
@@ -242,6 +253,7 @@ class Client(_Blocking):
 
     open = _as_session(_blocking(AsyncClient.open))
     list = _blocking(AsyncClient.list)
+    user_token = _blocking(AsyncClient.user_token)
     overview = _blocking(AsyncClient.overview)
     stats = _blocking(AsyncClient.stats)
     drain = _blocking(AsyncClient.drain)

@@ -206,8 +206,7 @@ class Failover:
                         for item in batch:
                             if isinstance(item, TextCursor):
                                 text = item.value
-                                continue
-                            if isinstance(item, Emitted):
+                            elif isinstance(item, Emitted):
                                 after, at = item.seq, item.at
                             yield item
                             if isinstance(item, Status):

@@ -17,6 +17,7 @@ from yarl import URL
 from stoker.api import bodies, streams
 from stoker.api.bodies import Body, StreamItem
 from stoker.api.checks import DEFAULT_TENANT, check_message, check_value
+from stoker.api.grants import Grant, UserToken
 from stoker.client.errors import Unreachable
 from stoker.client.file_calls import call_for_files, part_in
 from stoker.client.forks import FORKABLES
@@ -59,6 +60,8 @@ class HostLink(Protocol):
 
     async def overview(self) -> Overview: ...
 
+    async def mint(self, grant: Grant) -> UserToken: ...
+
     def owns(self, session: str) -> bool:
         """Whether the host owned its shard when it was last asked about that shard."""
 
@@ -93,6 +96,9 @@ class DirectLink:
 
     async def overview(self) -> Overview:
         return await OverviewCache(self._sessions).overview()
+
+    async def mint(self, grant: Grant) -> UserToken:
+        raise ConfigError("a host in this process takes no tokens")
 
     def owns(self, session: str) -> bool:
         return False
@@ -339,6 +345,10 @@ class HttpLink:
 
     async def overview(self) -> Overview:
         return await self._fetch("quick", "GET", self._url("overview", {}), Overview)
+
+    async def mint(self, grant: Grant) -> UserToken:
+        url, body = self._url("user-tokens", {}), msgspec.json.encode(grant)
+        return await self._fetch("quick", "POST", url, UserToken, body)
 
     async def _fetch(
         self,

@@ -1,6 +1,7 @@
 """The host's shell: it wires the parts together, and feeds them messages and time."""
 
 import asyncio
+import hmac
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Container, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
@@ -383,6 +384,9 @@ class Host:
                 for _, lineage in reply.reads[1]:
                     self._rt.state.lineage = stored.decode(lineage, str)
                 self._admission.secret = stored.decode(reply.reads[0][0][1], bytes)
+                self._ctx.tenants.signing_key = hmac.digest(
+                    self._admission.secret, b"users", "sha256"
+                )
                 self._note_private(await record_private(ledger, self._ctx.cluster))
                 await self._operations.biller.recover()
                 await self._membership.refresh()

@@ -40,6 +40,8 @@ class Credential(Struct, array_like=True, frozen=True):
     digest: str
     tenant: str
     operator: bool
+    expires_at: float = 0.0
+    """Unless 0, it is a user token, and `digest` is that of the token that minted it."""
 
 
 CREDENTIAL = ContextVar[Credential | None]("credential", default=None)
@@ -91,6 +93,8 @@ class Open(SessionRequest):
     labels: dict[str, str] = field(default_factory=dict)
     keep: bool = False
     """It never expires."""
+    group_max: int = 0
+    """Unless 0, it is `Forbidden` if its group has this many sessions already."""
 
 
 class Send(SessionRequest):

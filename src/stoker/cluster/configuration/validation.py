@@ -152,6 +152,11 @@ def _check_numbers(config: ClusterConfig) -> None:
     for key in ("speed", "retention_s", "idle_expiry_s"):
         _require(0 < getattr(config, key) < math.inf, f"`{key}` must be a number above 0")
     _require(0 < config.commit_every_ms <= 100, "`commit_every_ms` must be above 0 and at most 100")
+    for origin in config.allowed_origins:
+        looks = "looks like https://app.example.com: lower case, with no path and no `*`"
+        _require(
+            re.fullmatch(r"https?://[a-z0-9.:\[\]-]+", origin), f"each of `allowed_origins` {looks}"
+        )
 
 
 def _check_ledgers(config: ClusterConfig) -> None:

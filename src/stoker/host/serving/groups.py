@@ -1,5 +1,8 @@
 """Keeps one group of sessions from swamping the shard that all of them share."""
 
+from itertools import chain
+
+from stoker.errors import Forbidden
 from stoker.host.core.state import SessionState
 from stoker.host.shards.shard import Shard
 from stoker.limits import GROUP_WORKING_MAX
@@ -29,3 +32,12 @@ def _has_work(session: SessionState) -> bool:
         or bool(session.posting)
         or (session.unsettled > 0 and not session.waking)
     )
+
+
+def require_room(shard: Shard, key: str, tenant: str, most: int) -> None:
+    """For an opening with a user token. It counts the sessions that have ended too."""
+    prefix = f"{group_of(key)},"
+    ids = chain(shard.rows, shard.sessions, shard.backlog.sessions)
+    members = {id for id in ids if id.startswith(prefix) and shard.tenant_of(id) in (tenant, None)}
+    if len(members) >= most:
+        raise Forbidden(f"this user token opens no session in a group that has {most} or more")

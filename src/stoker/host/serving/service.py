@@ -341,6 +341,8 @@ class SessionService:
                 if session := await self._find_own(manager, request, load=True):
                     break  # A copy of this request got there first.
                 key = naming.free_key(manager.shard, request, self._tenants)
+            if request.group_max:
+                groups.require_room(manager.shard, key, tenant, request.group_max)
             if reason := groups.why_crowded(manager.shard, key, tenant):
                 raise Refused(reason, ticket=request.ticket)
             moment_s = self._admission.admit(
