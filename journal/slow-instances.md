@@ -46,6 +46,19 @@ The global controller now compares paces in every round, and not every 2 s.
 - **Counting methods as probes.** A host expects of a session's method what it took before, on the same sandbox. So a sandbox's own sessions say little about it, and they used up the probes. Tools run anywhere, which anchors what is expected of them.
 - **Probes that needed room.** Tools avoid a sandbox that is over 60% full, and a slow one fills with its own tests.
 
+## What it costs elsewhere
+
+These have no fault. Each is one run of 1,200 s in the rig, before and after, on seeds that I had not used.
+
+| | Slowdown, p99 | Short steps, p99 |
+|---|---|---|
+| `varied/slow-instances`, where a tenth are always slow | 1.014, **1.035** | 1.59, 1.60 |
+| `gpu-prefixes`, which has a server that is always slow | 6.21, 6.20 | 1.49, 1.57 |
+| The same with a store and prices | 4.95, 4.79 | 1.89, 1.89 |
+| `gpu-trace`, two seeds | the same to the last digit | the same |
+
+No model server was marked slow in error, and one sandbox was, once. The probes of an instance that stays slow cost the first row 2%.
+
 ## What stands in the way
 
 **The p99 of 1.36 is that of the sessions whose objects are on the slow sandbox.** They stay until their turn ends. Moving one means holding its agents' calls until the longest running one has ended, which on that sandbox is minutes, and a false alarm would then be dear. I did not build it.
