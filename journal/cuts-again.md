@@ -53,3 +53,23 @@ and before any of these changes, had 1.4 to 2.8.
 
 On simulated `gpu-trace --scale 0.1`, the cut gave 3.9 and a stall of 111 s. The slowdown of new turns was back at its usual 6 to 9 within 50 s of the heal, so thrash did not outlive its cause there.
 On real `real-size --scale 0.025` it gave 7.5 and 23 s. Short steps recovered 25 s after the heal, and were then late again. That scenario outgrows its caches with no fault, and we ran no control, so this does not show whether the cut had a part in it.
+
+## When lost steps start again
+
+On real machines, tests that were lost with a machine had started again up to 70 s late, and nobody had traced it. These are two simulated runs of `peak` at 0.05 on five hosts, with the fault 200 s in. The times are from the fault until a lost step starts elsewhere.
+
+| Fault | Steps lost | Half | 90% | The last | The limit |
+|---|---|---|---|---|---|
+| Two sandboxes of 13 go silent | 236 methods | 7.5 | 7.5 | 10.9 | 7.5 |
+| With them, two model servers of 20 | 57 | 2.9 | 5.2 | 6.8 | About 1, and then their prefill |
+| A fifth of everything, with a host and the ledger's leader | 346 methods | 7.5 | 7.7 | 15.3 | 7.5 |
+| | 7 tools | 2.1 | 2.1 | 2.1 | About 1.5 |
+| | 122 model steps | 5.4 | 18.0 | 21.9 | See below |
+
+**Nine methods in ten start at their limit.** That is 2.5 s in which a silent sandbox may only be stalling, the wait for its lease, and the scenario's restore of 1 s. The sandboxes were 62% full here. On the real machines they were full, after an outage of the ledger, so the 70 s was probably a wait for slots. These runs do not show that.
+
+**The model steps wait for prefill.** I estimate the lost steps alone at 150 s of it, at 25,000 tokens each. The 16 lanes that are left have about half of their time to spare, which makes 19 s. Short steps were 2.6 in the first run and 4.2 in the second, so a cut of a fifth still misses 3.
+
+**No step waited for the heal, though some seem to.** In the first run, two replies of 64 and 86 s were answered by their old server when it came back. Both had begun again elsewhere within 7 s, and the old answer simply came first.
+
+The report's longest wait was 67 and 70 s in these runs, since it counted such lost work. `longest_wait_s` now leaves that out.

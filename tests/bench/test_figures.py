@@ -146,6 +146,18 @@ def test_an_agents_wait_counts_for_a_fault_that_began_during_its_step(tmp_path):
     assert fault["overhead_ms"]["max"] is None and fault["agent_wait_s"]["max"] == approx(45)
 
 
+def test_the_longest_wait_leaves_out_the_work_that_a_fault_destroyed(tmp_path):
+    story, opening = Story(tmp_path), step_id(0, 0)
+    story.course.struck = [Struck("kill", story.wall(40), story.wall(41))]
+    story.see(Seen.ASKED, opening, 10)
+    story.deliver(opening | WHOLE, 10)
+    story.start(opening, 10)
+    story.run(opening, 42, 35, instance=1)
+    story.deliver(opening, 77)
+    (fault,) = story.report()["faults"]
+    assert (fault["agent_wait_s"]["max"], fault["longest_wait_s"]) == approx((32, 2))
+
+
 def test_a_longer_stall_elsewhere_does_not_hide_a_faults(tmp_path):
     story, opening = Story(tmp_path), step_id(0, 0)
     story.course.struck = [

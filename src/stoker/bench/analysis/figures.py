@@ -246,7 +246,7 @@ def _during(struck: Struck, course: Course, findings: RunFindings) -> Figures:
     running = stalls["started_s"] < begins_s
     later = ~running & (stalls["ends_s"] > stalls["started_s"])
     waits_s = turns["first_step_s"][turns["started_s"] >= begins_s]
-    agent_waits = _agent_waits(overlapping(findings.steps, "issued_s", "resolved_s", [window]))
+    outstanding = overlapping(findings.steps, "issued_s", "resolved_s", [window])
     recovered_s = struck.recovered_at and (struck.recovered_at - struck.ended_at) * course.job.speed
     return {
         "do": struck.do,
@@ -258,12 +258,21 @@ def _during(struck: Struck, course: Course, findings: RunFindings) -> Figures:
         "short_steps": _short(steps),
         "overhead_ms": _overhead(steps, course),
         "longest_stall_s": rounded(stalls["length_s"][running].max(initial=0)),
-        "longest_wait_s": agent_waits["max"],
-        "agent_wait_s": agent_waits,
+        "longest_wait_s": _longest_wait_s(outstanding, begins_s),
+        "agent_wait_s": _agent_waits(outstanding),
         "recovered_s": recovered_s and rounded(recovered_s),
         "admission_wait_s": spread(waits_s, "p50", "p99", "max"),
         "later_stall_s": rounded(stalls["length_s"][later].max(initial=0)),
     }
+
+
+def _longest_wait_s(steps: Array, fault_s: float) -> float | None:
+    """A step that began again waited from the fault until then. The rest is work that was lost."""
+    served = steps[np.isfinite(steps["overhead_s"])]
+    until_again_s = served["retried_s"] - np.maximum(served["tried_s"], fault_s)
+    again_s = np.maximum(until_again_s - served["queued_s"] - served["engine_s"], 0)
+    waits_s = np.where(served["retried_s"] > served["tried_s"], again_s, served["overhead_s"])
+    return rounded(waits_s.max()) if len(waits_s) else None
 
 
 def _agent_waits(steps: Array) -> Figures:

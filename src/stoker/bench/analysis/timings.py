@@ -38,14 +38,15 @@ STEP_TIMES = np.dtype(
         *((name, "f4") for name in ("issued_s", "resolved_s", "time_s", "service_s", "warm_s")),
         *((name, "f4") for name in ("overhead_s", "known_tokens", "cached_tokens")),
         *((name, "f4") for name in ("queued_s", "engine_s", "commit_s", "watched_tokens")),
-        ("carried_s", "f4"),
+        *((name, "f4") for name in ("carried_s", "tried_s", "retried_s")),
         ("shown_live", "?"),
     ]
 )
 """An unfinished step has an infinite `resolved_s`, its warm time for service, and no overhead.
 `queued_s` is its wait in the runtime's queues, and `engine_s` at its model server. `commit_s` is
 the part of its overhead that came after its service. `carried_s` is how long the result of its
-agent's step before it took to arrive, which includes any pause."""
+agent's step before it took to arrive, which includes any pause. `tried_s` and `retried_s` are
+when its first and its last attempt started."""
 
 
 class Clock:
@@ -123,6 +124,8 @@ def step_times(
     rows["overhead_s"] = np.where(served, np.maximum(0, overhead_s), np.nan)
     rows["queued_s"], rows["engine_s"] = queued_s, engine_s
     rows["commit_s"] = np.minimum(np.maximum(0, commit_s), rows["overhead_s"])
+    for name, starts in ("tried_s", evidence.starts), ("retried_s", _last_of_each(evidence.starts)):
+        rows[name] = clock.at_s(first_of(starts, "at", steps, np.inf))
     follows = (np.diff(steps) == 1) & served[:-1]
     rows["carried_s"] = 0
     rows["carried_s"][1:][follows] = np.maximum(0, commit_s[:-1][follows])
