@@ -70,6 +70,6 @@ On real machines, tests that were lost with a machine had started again up to 70
 
 **The model steps wait for prefill.** I estimate the lost steps alone at 150 s of it, at 25,000 tokens each. The 16 lanes that are left have about half of their time to spare, which makes 19 s. Short steps were 2.6 in the first run and 4.2 in the second, so a cut of a fifth still misses 3.
 
-**No step waited for the heal, though some seem to.** In the first run, two replies of 64 and 86 s were answered by their old server when it came back. Both had begun again elsewhere within 7 s, and the old answer simply came first.
+**No step waited for the heal, though some seem to.** In the first run, two replies of 64 and 86 s were answered by their old server when it came back. Both had begun again elsewhere within 7 s, and the old answer simply came first. In the second, seven turns began only at the heal. Their requests reached no host before then, which fits the fifth of the users who are cut off with the machines. They make that fault's longest wait 38 s.
 
 The report's longest wait was 67 and 70 s in these runs, since it counted such lost work. `longest_wait_s` now leaves that out.

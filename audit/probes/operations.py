@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import re
 import time
 
 from audit.runs import beside
@@ -199,7 +200,13 @@ async def backup_and_restore(lab):
         file.write_bytes(whole[: len(whole) * 2 // 3])
         lab.expect("a torn backup", (await lab.command("restore", plan.config, file))[0], 1)
         file.write_bytes(whole)
-        lab.expect("a restore", (await lab.command("restore", plan.config, file))[0], 0)
+        code, said = await lab.command("restore", plan.config, file)
+        lab.expect("a restore", code, 0)
+    # The hosts lost their notes of revoked tokens with their disks.
+    lab.expect("its tokens are disabled", await lab.send(later, "hello"), 401)
+    prefix = ["env", "STOKER_TOKEN=" + re.findall(r"stk_[\w-]+", said)[0]]
+    code, _ = await lab.command("tenant", "enable", "--all", "--config", plan.config, prefix=prefix)
+    lab.expect("  until the operator enables them", code, 0)
     lab.expect("later sessions are forgotten", await lab.send(later, "hello"), 404)
     for id, known in before.items():
         claim = f"{id} keeps {len(known)} events, and carries on"

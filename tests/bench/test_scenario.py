@@ -50,7 +50,7 @@ def test_a_file_saved_on_windows(tmp_path):
         ("kinds.0.loop=['lint']", "`lint`, which is not in `tools`"),
         ("kinds.0.agents=5000", "`agents` can be at most"),
         ("kinds.0.steps={ min = 1, max = 100000 }", "`steps` can be at most"),
-        ("faults=[{ at_s = 1, do = 'kill' }]", "needs one"),
+        ("faults=[{ at_s = 1, do = 'kill' }]", "need one"),
         ("faults=[{ at_s = 1, do = 'wipe', target = 'host', for_s = 1 }]", "a ledger target"),
         ("faults=[{ at_s = 1, do = 'wipe', target = 'ledger', count = 2, for_s = 1 }]", "majority"),
         (
