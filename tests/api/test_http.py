@@ -17,7 +17,7 @@ from stoker.client import AsyncClient
 from stoker.config import split_address
 from stoker.errors import Refused
 from stoker.limits import MIB, VALUE_BYTES_MAX
-from tests.api.rig import Meddling
+from tests.api.rig import TENANTS, TOKENS, Meddling
 
 JSON = {"Content-Type": "application/json"}
 
@@ -244,6 +244,9 @@ async def test_every_route_answers_as_the_openapi_document_says(rig, http):
         body = {"json": bodies.get(operation["operationId"])}
         if operation["operationId"] == "upload_file":
             body = {"data": b"a"}
+        if operation["operationId"] == "mint_user_token":  # Only a cluster with tokens has these.
+            url = await rig.front(tenants=TENANTS) + url
+            body = {"json": {"group": "g"}, "headers": {"X-Api-Key": TOKENS["ann"]}}
         async with http.request(method, url, **body) as response:
             assert response.status == 200, await response.text()
             content = operation["responses"]["200"]["content"][response.content_type]
