@@ -17,6 +17,7 @@ from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.ledger.frame_keys import FRAME_KEYS
 from tests.frames.cells import HOSTS, SESSIONS, SHARDS, A, B, C, all_run, frame_server
+from tests.ledger.conftest import Members
 
 
 async def restart_hosts(cluster, frame_log):
@@ -137,3 +138,14 @@ async def test_the_metrics_show_each_frame_server(start):
     for name in "used_bytes", "appended_total", "syncs_total", "sync_seconds_total", "has_room":
         values = re.findall(rf"(?m)^stoker_frames_{name}{{.*}} (\S+)$", text)
         assert len(values) == 3 and all(map(float, values)), name
+
+
+async def test_frame_servers_start_before_any_host_asks(etcd, tmp_path, until):
+    config = plan(ClusterConfig(app="unused", data=str(tmp_path), frame_log=True))
+    cluster = Members(config)
+    try:
+        await cluster.bring_up()
+        await until(lambda: all(frame_server(cluster, name) for name in cluster.members))
+    finally:
+        await cluster.client.close()
+        cluster.crash(*cluster.members)

@@ -34,8 +34,9 @@ LOOK_EVERY_S = 3.0
 """How often it reads from its etcd which frames are needed."""
 IDLE_LOG_S = 600.0
 """An open log that no shard names is forgotten after this long, since its host may be dead."""
-LAG_FRAMES_MAX = 100
-"""Its etcd lags once it shows so many fewer frames of some log than this member has."""
+LAG_FRAMES = range(100, 1000)
+"""While its etcd shows so many fewer frames of some log than this member has, it asks for fewer
+tips. A member that is further behind has been away, or is too slow for that to help."""
 LAGGING_TIPS_PER_S = 500
 """What all hosts together are then asked to keep to. A tenth of a core applies about 1,000."""
 GAP_S_MAX = 0.1
@@ -169,7 +170,7 @@ class FrameServer:
         """`newest` has the last frame of each log that it held before it read the tips."""
         tips, hosts = self._needs.tips, len(self._needs.open_logs)
         lags = [max(0, last - tips.get(name, last)) for name, last in newest.items()]
-        gap_s = hosts / LAGGING_TIPS_PER_S if max(lags, default=0) > LAG_FRAMES_MAX else 0.0
+        gap_s = hosts / LAGGING_TIPS_PER_S if max(lags, default=0) in LAG_FRAMES else 0.0
         self._tips_behind, self._confirmation = sum(lags), FrameAnswer(gap_s=min(gap_s, GAP_S_MAX))
 
     async def _forget_logs(self, needs: Needs) -> None:

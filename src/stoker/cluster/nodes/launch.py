@@ -25,5 +25,5 @@ def run_named(path: Path, name: str, embedded: bool = False) -> None:
         ledger, member = find_member(config, name)
         folder, shards = Path(config.data) / name, config.shards // len(config.ledgers)
         # Each try gets a new supervisor, which knows only what one in a new process would.
-        settings = ledger, member, folder, config.tls, shards
+        settings = ledger, member, folder, config.tls, shards, config.frame_log
         runtime.run(outlast_shortages(lambda: Supervisor(*settings).run()))

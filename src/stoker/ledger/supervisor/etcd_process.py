@@ -60,6 +60,9 @@ class MemberSetting(NamedTuple):
     member: LedgerMember
     folder: MemberFolder
     tls: TlsConfig | None
+    expects_frames: bool = False
+    """Otherwise its frame server starts only if it has frames, or once it is asked. One that first
+    starts while another member is lost cannot compare frames with it, and so is not `running`."""
 
 
 class EtcdProcess:
@@ -70,7 +73,7 @@ class EtcdProcess:
         disk: Log | None,
         start_timeout_s: float,
     ) -> None:
-        self._ledger, self._member, self._folder, self._tls = setting
+        self._ledger, self._member, self._folder, self._tls, expects_frames = setting
         self._membership = membership
         self._leadership = Leadership(self._ledger, self._member.name, self._tls, membership)
         self._start_timeout_s = start_timeout_s
@@ -90,9 +93,10 @@ class EtcdProcess:
         self._over = asyncio.Event()
         self.log = disk
         spec, frames = partial(ServerSpec, self._ledger, self._member.name), self._folder.frames
+        on_demand = not (expects_frames or frames.exists())
         self.servers = {
             "blob": ServerProcess("blob", spec(str(self._folder.blobs), self._tls)),
-            "frame": ServerProcess("frame", spec(str(frames), self._tls), not frames.exists()),
+            "frame": ServerProcess("frame", spec(str(frames), self._tls), on_demand),
         }
         self.links = Links(len(self._ledger.members))
         self.checked = False

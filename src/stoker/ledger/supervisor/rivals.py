@@ -17,7 +17,7 @@ from stoker.system.durable import durable_file
 
 class Rivals:
     def __init__(self, setting: MemberSetting) -> None:
-        self._ledger, self._member, folder, self._tls = setting
+        self._ledger, self._member, folder, self._tls, _ = setting
         self._file = folder.data / "outlived"
         self.was_committing = False
         """Its log was growing until its etcd last exited."""

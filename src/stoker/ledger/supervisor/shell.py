@@ -66,13 +66,14 @@ class Supervisor:
         folder: Path,
         tls: TlsConfig | None,
         shards: int,
+        expects_frames: bool = False,
     ) -> None:
         self._shards = shards
         self._ledger = ledger
         self._member = member
         self._folder = MemberFolder(folder)
         self._tls = tls
-        self._setting = MemberSetting(ledger, member, self._folder, tls)
+        self._setting = MemberSetting(ledger, member, self._folder, tls, expects_frames)
         self._witnesses = Witnesses(self._setting)
         self._blob_counter = BlobCounter(self._folder)
         self._rivals = Rivals(self._setting)

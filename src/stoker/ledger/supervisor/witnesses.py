@@ -37,7 +37,7 @@ class WitnessedStop(Struct):
 
 class Witnesses:
     def __init__(self, setting: MemberSetting) -> None:
-        ledger, member, self._folder, self._tls = setting
+        ledger, member, self._folder, self._tls, _ = setting
         self._name = member.name
         self._peers = {each.name: each for each in ledger.members if each != member}
         self._needed = len(ledger.members) // 2
