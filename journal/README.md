@@ -105,6 +105,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Shares of shards](shares-of-shards.md)
 - [Starved hosts, and clients in an outage](starved-hosts.md)
 - [A host that is short of CPU](overloaded-hosts.md)
+- [A host's budget of memory and load](host-budget.md)
 - [Answers from a host that is deposed, or cut off from its peers](stale-hosts.md)
 - [A session that cannot be read](unreadable-sessions.md)
 - [Clocks: expiry counts measured time, and the time of day is put to a vote](clocks.md)

@@ -78,6 +78,9 @@ class NodeConfig(_Table, kw_only=True):
     workers: int = 0
     """Shared tool worker processes of this node, or on a host, how many tenants can have agent
     workers of their own. 0: choose from the cores, or 64."""
+    memory_bytes: Annotated[int, Meta(ge=0)] = 0
+    """The most that a host and its workers should use. 0: whatever their machine and their cgroups
+    have left."""
 
 
 class LedgerMember(_Table, kw_only=True):

@@ -11,6 +11,7 @@ import pytest
 from stoker.limits import MIB
 from stoker.protocol.outcomes import Retry
 from stoker.sandbox.pool import crew, room
+from stoker.system import memory
 from tests.sandbox.rig import alive, failure, on, pids_in, sandboxes, until, value
 
 
@@ -102,8 +103,8 @@ async def test_with_no_memory_left_calls_take_turns_and_operators_are_told(free_
 
 
 def test_a_cgroups_limit_counts_and_its_cache_is_free(tmp_path, monkeypatch):
-    names = room._CGROUPS[""][1:]
-    monkeypatch.setattr(room, "_CGROUPS", dict.fromkeys(("", "memory"), (str(tmp_path), *names)))
+    names = memory._CGROUPS[""][1:]
+    monkeypatch.setattr(memory, "_CGROUPS", dict.fromkeys(("", "memory"), (str(tmp_path), *names)))
     for name, text in [("max", "1000"), ("current", "900"), ("stat", "anon 1\ninactive_file 50")]:
         (tmp_path / f"memory.{name}").write_text(text + "\n")
     if Path("/proc/self/cgroup").exists():

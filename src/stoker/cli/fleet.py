@@ -100,10 +100,13 @@ def _echo_hosts_and_ledgers(overview: Overview) -> None:
             host.name,
             *(f"{count:,}" for count in (host.shards, host.live_sessions, host.pending_futures)),
             *(f"{ms:.1f} ms" for ms in (host.commit_ms_p50, host.commit_ms_p99)),
+            *(f"{share:.0%}" for share in (host.memory, host.load)),
         ]
         for host in overview.hosts
     ]
-    echo_table(["host", "shards", "sessions", "pending", "commit p50", "p99"], rows)
+    echo_table(
+        ["host", "shards", "sessions", "pending", "commit p50", "p99", "memory", "load"], rows
+    )
     echo()
     members = (member for ledger in overview.ledgers for member in ledger.members)
     rows = [[each.name, each.role, *_sizes(each)] for each in members]

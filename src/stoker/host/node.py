@@ -109,7 +109,7 @@ class Host:
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._maintenance
         )
         self._peers = peers = Peers(
-            ctx, self._owned_shards, self._membership, tuple(program.versions())
+            ctx, self._owned_shards, self._membership, tuple(program.versions()), rt.budget
         )
         self._stopping = Stopping(ctx.incarnation, peers)
         self._owned_shards.reconciler.membership_version = peers.membership_version
@@ -126,6 +126,7 @@ class Host:
         )
         self._follower = Follower(rt, self._owned_shards.takeovers, peers, self._ownership)
         rt.wall = peers.wall
+        rt.budget.copies, rt.budget.lag_s = self._follower.sessions, peers.lag_s
         peers.prepared = lambda: (
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
@@ -198,6 +199,9 @@ class Host:
             "retiring drained nodes": partial(self._presence.retire_drained, monitor),
             "feeding standbys": self._feeder.run,
             "standing by": self._follower.run,
+            "keeping to its budget": partial(
+                self._rt.budget.run, self._peers.gauges, self._is_moving_shards
+            ),
             "pushing live text": self._live.run,
             "committing stopped sandboxes' saves": self._partings.run,
             "watching the other hosts": self._router.watch_hosts,
@@ -205,6 +209,9 @@ class Host:
             "moving shards": partial(self._exporter.run, plan),
             "cleaning up after moves": partial(self._cleanup.run, plan),
         }
+
+    def _is_moving_shards(self) -> bool:
+        return self._owned_shards.recovering() or self._peers.has_surplus
 
     async def drain(self) -> None:
         """While `run` goes on: hand the shards over, and finish the gateway's requests."""

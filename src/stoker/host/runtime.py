@@ -10,6 +10,8 @@ from typing import Any
 
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
+from stoker.host.budget.budget import Budget
+from stoker.host.budget.meter import Meter
 from stoker.host.core import effects, events
 from stoker.host.core.effects import Append, SendToNode
 from stoker.host.core.fleet import FleetHealth
@@ -76,6 +78,8 @@ class Runtime:
         """For reading. Only the core changes it."""
         self.state.tenants, self.state.errors = ctx.tenants, ctx.errors
         self.executor: Executor = open_executor(programs, self._on_agent, ctx.counters, workers)
+        meter = Meter(self.executor.worker_orders) if workers else None
+        self.budget = Budget(ctx, self.state, meter)
         self.shards: dict[int, Shard] = {}
         self.on_turn_finished: Callable[[SessionState, list[Span], float], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None

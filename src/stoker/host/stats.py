@@ -24,7 +24,7 @@ def host_stats(
         cuts[49], cuts[98], reachable, summary,
         [*warnings, *context_warnings(rt.fleet.servers)],
         *loose_end_counts(rt), recent=dict(rt.counters - rt.earlier_counters[0]),
-        latest_ends=_latest_ends(rt), old_versions=_old_versions(rt),
+        latest_ends=_latest_ends(rt), old_versions=_old_versions(rt), gauge=rt.budget.gauge,
     )  # fmt: skip
 
 

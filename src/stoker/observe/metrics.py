@@ -135,6 +135,12 @@ def _of_host(stats: HostStats) -> Iterator[Metric]:
     yield _gauge("ledger_reachable", "1 if commits succeed.", stats.ledger_reachable)
     yield _gauge("commit_p50_seconds", "Median time of recent commits.", stats.commit_ms_p50 / 1e3)
     yield _gauge("commit_p99_seconds", "Their 99th percentile.", stats.commit_ms_p99 / 1e3)
+    gauge, text = stats.gauge, "What the loss of one other host would add to that."
+    yield _gauge("memory_limit_bytes", "What the host and its workers may use.", gauge.memory_limit)
+    yield _gauge("memory_used_bytes", "What they need of it.", gauge.memory_used)
+    yield _gauge("memory_inherits_bytes", text, gauge.inherits_bytes)
+    yield _gauge("load", "The share of the time in which its loop has work.", gauge.load)
+    yield _gauge("load_inherits", text, gauge.inherits_load)
 
 
 def render_cluster(overview: Overview) -> bytes:

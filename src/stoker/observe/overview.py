@@ -65,6 +65,9 @@ class HostView(Struct):
     commit_ms_p99: float
     ledger_reachable: bool
     cell: int = 0
+    memory: float = 0.0
+    load: float = 0.0
+    """Both are shares of its budget, and count what the loss of another host would bring it."""
 
 
 class CellView(Struct):
@@ -325,6 +328,8 @@ def _hosts(stats: ClusterStats) -> list[HostView]:
             host.commit_ms_p99,
             host.ledger_reachable,
             host.cell,
+            host.gauge.memory,
+            host.gauge.load + host.gauge.inherits_load,
         )
         for host in sorted(stats.hosts, key=lambda host: (len(host.name), host.name))
     ]

@@ -11,6 +11,7 @@ from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.direct import Called, CallFor
 from stoker.protocol.files import FilesReply
+from stoker.protocol.gauge import Gauge
 from stoker.protocol.operations import (
     AddServer,
     CatchUp,
@@ -496,6 +497,7 @@ class HostStats(Struct):
     old_versions: dict[str, tuple[int, int]] = {}
     """For each version in the app's `previous`: how many of its sessions are in the middle of a run
     on it, and how many have only waited since a restart."""
+    gauge: Gauge = Gauge()
 
 
 class InstanceStats(Struct):

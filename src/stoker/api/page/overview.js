@@ -170,8 +170,10 @@ function hosts(all) {
     count(host.pending_futures),
     `${rate(host.commit_ms_p50)} ms`,
     `${rate(host.commit_ms_p99)} ms`,
+    ...[host.memory, host.load].map((share) => `${Math.round(100 * share)}%`),
   ]);
   const headings = ["Host", ">Shards", ">Sessions", ">Pending futures", ">Commit p50", ">p99"];
+  headings.push(">Memory", ">Load");
   return card("Hosts", "", table(headings, rows, "No host has answered."));
 }
 

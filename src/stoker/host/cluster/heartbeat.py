@@ -15,6 +15,7 @@ from stoker.host.core.failure_detector import FailureDetector, OverloadDetector
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.protocol import stored
+from stoker.protocol.gauge import Gauge
 
 HEARTBEAT_S = 0.2
 SUSPECT_S = 1.0
@@ -73,6 +74,7 @@ class Heartbeat(Struct, array_like=True):
     """The shards of others that it stands by for. If their owner is lost, they go to it."""
     offered: tuple[int, ...] = ()
     """Those of them that their owners are about to let go of, for it."""
+    gauge: Gauge | None = None
 
 
 @dataclass(slots=True)

@@ -5,9 +5,12 @@ The cell's clock and the adopted version of the app ride on the same heartbeats.
 
 import asyncio
 from collections.abc import Callable
+from math import ceil
 from typing import Protocol
 
 from stoker.context import NodeContext
+from stoker.host.budget.budget import Budget
+from stoker.host.budget.sharing import Peer
 from stoker.host.cluster import adoption
 from stoker.host.cluster.clocks import ClockReading, ClusterClock
 from stoker.host.cluster.fitness import is_better
@@ -36,7 +39,12 @@ class Condition(Protocol):
 
 class Peers:
     def __init__(
-        self, ctx: NodeContext, own: Condition, membership: Membership, versions: tuple[str, ...]
+        self,
+        ctx: NodeContext,
+        own: Condition,
+        membership: Membership,
+        versions: tuple[str, ...],
+        budget: Budget,
     ) -> None:
         self.monitor = HeartbeatMonitor(ctx, ctx.ledger)
         self.cut_off = False
@@ -50,7 +58,7 @@ class Peers:
         self._ctx = ctx
         self._own = own
         self._membership = membership
-        self._versions = versions
+        self._versions, self._budget = versions, budget
         self._adopted = Adoption()
         self._heartbeats_cut_off = self._heartbeats_behind = 0
         self._now = asyncio.get_running_loop().time
@@ -106,11 +114,22 @@ class Peers:
         others = (it for it in self.candidates().items() if it[0] != self._ctx.incarnation)
         return {name: (self.hosts[name].address, weight) for name, weight in others if weight}
 
+    def lag_s(self) -> float:
+        return self._weight.lag_s
+
+    def _asks_for(self) -> int:
+        return ceil(self._weight.value * self._budget.share.value)
+
+    def gauges(self) -> tuple[int, list[Peer]]:
+        """Its own weight, and the others' weights and gauges."""
+        others = [(host.weight * host.fit, host.gauge) for host in self.others() if host.gauge]
+        return self._asks_for(), others
+
     def on_tick(self, late_s: float) -> None:
         weight, before_s, self._cpu_s = self._weight, self._cpu_s, self._ctx.cpu_s()
         replay_s = (self._cpu_s - before_s) * self._own.recovering()
         if weight.on_tick(late_s, replay_s, self._now()) and self.confirmed:
-            lags_s = [h.lag_s for h in self.others() if h.fit and h.weight >= weight.value]
+            lags_s = [h.lag_s for h in self.others() if h.fit and h.weight >= self._asks_for()]
             weight.review(lags_s, self.has_surplus)
             slow = SLOW.format(self._ctx.node.name, FULL_WEIGHT // weight.value)
             self._warn("slow", slow if weight.value < FULL_WEIGHT else "")
@@ -154,7 +173,8 @@ class Peers:
         heartbeat.wall, heartbeat.shift_s = ctx.wall(), self._clock.shift_s
         heartbeat.versions, heartbeat.adopted = self._versions, self._adopted
         heartbeat.draining, heartbeat.writes_versions = not able, True
-        heartbeat.weight, heartbeat.lag_s = self._weight.value, self._weight.lag_s
+        heartbeat.weight, heartbeat.lag_s = self._asks_for(), self._weight.lag_s
+        heartbeat.gauge = self._budget.gauge
         heartbeat.standby, heartbeat.offered = self.standby()
         return heartbeat
 

@@ -91,6 +91,9 @@ class AgentExecutor(Slices):
     def warnings(self) -> list[str]:
         return self.incidents.warnings()
 
+    def worker_orders(self) -> dict[int, int]:
+        return {pid: each.orders for each in self.pool.workers if (pid := each.pid)}
+
     def is_behind(self) -> bool:
         ordinary = (each for each in self.pool.workers if each.place is WorkerKind.ORDINARY)
         return sum(each.is_behind() for each in ordinary) > 0

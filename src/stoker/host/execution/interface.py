@@ -128,6 +128,9 @@ class Executor(Protocol):
     def warnings(self) -> list[str]:
         """For the cluster's status: the agents whose replay has lately been slow."""
 
+    def worker_orders(self) -> dict[int, int]:
+        """How many orders each worker has had, by its process id."""
+
     def is_behind(self) -> bool:
         """Whether agents have waited for a worker the whole time since this was last called."""
 

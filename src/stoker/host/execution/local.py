@@ -57,6 +57,9 @@ class LocalExecutor(Slices):
     def warnings(self) -> list[str]:
         return []
 
+    def worker_orders(self) -> dict[int, int]:
+        return {}
+
     def is_behind(self) -> bool:
         return False
 

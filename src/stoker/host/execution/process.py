@@ -165,7 +165,7 @@ class WorkerProcess:
         self._numbers, self._number = numbers, next(numbers)
         self._over = asyncio.Event()
         self.pipe = PipeToWorker(self._receive, partial(on_reports, self), self._over.set)
-        self._on_order, self._orders = on_order, 0
+        self._on_order, self.orders = on_order, 0
         self._orders_due = 0
         self._slot: mmap.mmap | None = None
         self._seen = _Slot()
@@ -178,7 +178,7 @@ class WorkerProcess:
         self._confined = False
 
     def send(self, order: wire.Order) -> None:
-        self._orders += 1
+        self.orders += 1
         self.pipe.send(order)
         self._on_order(self)
 
@@ -206,11 +206,11 @@ class WorkerProcess:
 
     @property
     def busy(self) -> bool:
-        return self._read_slot().orders_done != self._orders
+        return self._read_slot().orders_done != self.orders
 
     def is_behind(self) -> bool:
         """Whether it has never run out of work since this was last called."""
-        due, self._orders_due = self._orders_due, self._orders
+        due, self._orders_due = self._orders_due, self.orders
         return self._read_slot().orders_done < due
 
     @property
@@ -264,7 +264,7 @@ class WorkerProcess:
 
     @property
     def is_used(self) -> bool:
-        return self._orders > 0
+        return self.orders > 0
 
     def end(self) -> None:
         self._end = self._end or _End.OUTSIDE
@@ -274,7 +274,7 @@ class WorkerProcess:
         """Time counts in looks, and a worker that waits for a core is charged only what it gets."""
         before, slot = self._seen, self._read_slot()
         self._seen = slot
-        if slot.pulses != before.pulses or slot.orders_done == self._orders:
+        if slot.pulses != before.pulses or slot.orders_done == self.orders:
             self.held_s, self._cpu_s, self._asleep_s = 0.0, None, 0.0
             self._confine(False)
         elif not slot.pid:

@@ -5,7 +5,7 @@ from collections import OrderedDict
 
 from stoker.errors import Refused
 from stoker.host.runtime import Runtime
-from stoker.host.serving.overload import ConcurrencyLimit
+from stoker.host.serving.overload import SESSIONS_MIN, ConcurrencyLimit
 from stoker.host.storage.quotas import Quotas
 from stoker.limits import RETRY_AFTER_MAX_S
 
@@ -15,13 +15,14 @@ MOMENT_S, WAIT_MAX_S = 0.05, 9.0
 REFUSALS_MAX = 100_000
 FULL = "the cluster is at capacity, so it opens no new session now"
 SHORT_OF_CPU = "the session's host is short of CPU, so it opens no new session now"
+SHORT_OF_MEMORY = "the session's host is short of memory, so it opens no new session now"
 
 
 class AdmissionControl:
     def __init__(self, runtime: Runtime, quotas: Quotas) -> None:
         self.secret = b""
         self._rt = runtime
-        self.concurrency = ConcurrencyLimit(runtime.state.working)
+        self.concurrency = ConcurrencyLimit(runtime.state.working, self._budgeted)
         self._quotas = quotas
         self._due_s: OrderedDict[tuple[str, str], float] = OrderedDict()
         """When each session that is in the policy's line was told to come back."""
@@ -43,8 +44,11 @@ class AdmissionControl:
             wait_s = RETRY_AFTER_MAX_S
         elif under_way:
             return 0.0
+        elif rt.budget.is_spent:
+            reason, wait_s = SHORT_OF_MEMORY, self.concurrency.refuse(rt.now())
         elif wait_s := self.concurrency.admit(tenant, rt.now(), wall - first_try):
-            reason = SHORT_OF_CPU
+            is_memory = len(rt.state.working) >= rt.budget.sessions_by_memory
+            reason = SHORT_OF_MEMORY if is_memory else SHORT_OF_CPU
         else:
             reason, wait_s = FULL, self._ask_policy(session, tenant, root, wall - first_try)
         if 0 < wait_s <= MOMENT_S and waited_s < WAIT_MAX_S:
@@ -59,6 +63,10 @@ class AdmissionControl:
             min(wait_s, RETRY_AFTER_MAX_S / rt.config.speed),
             f"{times}_{self._sign(session, tenant, times)}",
         )
+
+    def _budgeted(self) -> float:
+        budget = self._rt.budget
+        return min(budget.sessions_by_memory, max(budget.sessions_by_load, SESSIONS_MIN))
 
     def _ask_policy(self, session: str, tenant: str, root: str, age_s: float) -> float:
         """The policy counts each refusal as one more in line, so it hears of no early try."""

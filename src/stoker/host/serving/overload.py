@@ -1,7 +1,7 @@
 """A host that is short of CPU limits its working sessions. See journal/overloaded-hosts.md."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from math import inf
 
 from stoker.host.core.state import SessionState
@@ -18,8 +18,13 @@ RETRIES_PER_S = 50
 
 
 class ConcurrencyLimit:
-    def __init__(self, working: Mapping[str, SessionState]) -> None:
-        self.limit = inf
+    """`budgeted` gives how many the host expects to be able to carry. Its own `limit` is for a host
+    that has fallen behind all the same."""
+
+    def __init__(
+        self, working: Mapping[str, SessionState], budgeted: Callable[[], float] = lambda: inf
+    ) -> None:
+        self.limit, self._budgeted = inf, budgeted
         self._working = working
         self._late: list[bool] = []
         self._worker_behind = True
@@ -40,7 +45,7 @@ class ConcurrencyLimit:
         else:
             self.limit = GROW * max(self.limit, count) if 2 * count > self.limit else inf
         self._late, self._worker_behind, self._reviewed_s = [], True, now
-        sessions = self._working.values() if self.limit < inf else ()
+        sessions = self._working.values() if min(self.limit, self._budgeted()) < inf else ()
         self._by_tenant = Counter(session.tenant for session in sessions)
 
     def admit(self, tenant: str, now: float, age_s: float = 0.0) -> float:
@@ -48,10 +53,15 @@ class ConcurrencyLimit:
         share is not kept out by the others' crowds, nor an old ticket by newer ones."""
         count, came_s = len(self._working), now - age_s
         modest = 2 * self._by_tenant[tenant] * len(self._by_tenant) < count
-        if count < self.limit or modest or self._admitted_s > came_s + PASSED_S:
+        has_room = count < min(self.limit, self._budgeted())
+        if has_room or modest or self._admitted_s > came_s + PASSED_S:
             self._admitted_s = came_s
             self._by_tenant[tenant] += 1
             return 0.0
+        return self.refuse(now)
+
+    def refuse(self, now: float) -> float:
+        """Return the seconds after which to try again."""
         self._retry_s = min(max(self._retry_s, now + REVIEW_S), now + RETRY_AFTER_MAX_S)
         self._retry_s += 1 / RETRIES_PER_S
         return self._retry_s - now

@@ -13,6 +13,7 @@ from msgspec import DecodeError
 from msgspec.structs import replace
 
 from stoker.errors import ConfigError, Unavailable
+from stoker.host.budget.holdings import can_rest
 from stoker.host.core.backlog import session_of
 from stoker.host.core.events import (
     CloseRequested,
@@ -150,6 +151,8 @@ class ShardManager:
         if self._sweeps_to_skip and now >= self._sweep_s:
             self._sweeps_to_skip -= 1
             self._sweep_s = self._after(SWEEP_EVERY_S)
+        if self._must_make_room(now):
+            self._due_s = now
         if self._doomed or self._compactor.overdue:
             self._poked.set()
         elif now >= self._due_s or (pressed and now > self._tended_s + PRESSED_COMPACT_S):
@@ -237,10 +240,11 @@ class ShardManager:
         shard = self.shard
         failure: Exception | None = Unavailable("this host is stopping")
         try:
-            found = dataclasses.replace(shard.unreadable.get(id) or Stored(row))
-            await shard.reader.fetch(id, found)
-            if shard.rows.get(id) is row:
-                await self._unpack(id, row, found)
+            async with self._rt.budget.room_for(row.stored_bytes):
+                found = dataclasses.replace(shard.unreadable.get(id) or Stored(row))
+                await shard.reader.fetch(id, found)
+                if shard.rows.get(id) is row:
+                    await self._unpack(id, row, found)
             failure = None
         except (Unavailable, Unreadable) as error:  # It is raised in each task that waits.
             failure = error.with_traceback(None)
@@ -434,19 +438,22 @@ class ShardManager:
 
     # Leaving memory, and coming back
 
+    def _may_leave(self, session: SessionState, now: float) -> bool:
+        if not can_rest(session) or session.keeps_time(self._rt.now(), self._rt.wall()):
+            return False
+        return session.finishing or now - session.touched_s >= self._rt.budget.rest_s(EVICT_AFTER_S)
+
+    def _must_make_room(self, now: float) -> bool:
+        """The host is short of memory, and a pass would free some."""
+        rest_s = self._rt.budget.rest_s(EVICT_AFTER_S)
+        if rest_s >= EVICT_AFTER_S or now < self._tended_s + max(rest_s, PRESSED_COMPACT_S):
+            return False
+        return any(self._may_leave(each, now) for each in self.shard.sessions.values())
+
     async def _evict(self) -> None:
         shard, now = self.shard, self._rt.now()
         for session in list(shard.sessions.values()):
-            if (
-                session.state == "working"
-                or session.unsettled
-                or session.tracing
-                or session.keeping
-            ):
-                continue
-            if session.keeps_time(self._rt.now(), self._rt.wall()):
-                continue
-            if not session.finishing and now - session.touched_s < EVICT_AFTER_S:
+            if not self._may_leave(session, now):
                 continue
             if not (session.unbound or session.stays_bound(self._rt.wall())):
                 self._rt.handle(ReleaseSandbox(session))

@@ -4,11 +4,9 @@ import resource
 import time
 from contextlib import suppress
 from math import inf
-from pathlib import Path
-
-import psutil
 
 from stoker.limits import MIB
+from stoker.system.memory import memory
 
 DESCRIPTORS_EACH = 5
 """A worker takes four of its node's. The fifth is left for the node's connections."""
@@ -17,16 +15,6 @@ TIGHT_SHARE, TIGHT_BYTES_MAX = 0.1, 2048 * MIB
 FULL_SHARE = 0.25
 """Of that amount. With less, no worker is added."""
 _FRESH_S = 0.05
-
-_CGROUPS = {
-    "": ("/sys/fs/cgroup", "memory.max", "memory.current", "inactive_file"),
-    "memory": (
-        "/sys/fs/cgroup/memory",
-        "memory.limit_in_bytes",
-        "memory.usage_in_bytes",
-        "total_inactive_file",
-    ),
-}
 
 
 class Headroom:
@@ -54,28 +42,3 @@ class Headroom:
                     free / min(TIGHT_SHARE * limit, TIGHT_BYTES_MAX) for limit, free in memory()
                 )
         return self._free
-
-
-def memory() -> list[tuple[int, int]]:
-    """The limit and the free bytes of the machine, and of each cgroup that this process is in."""
-    machine = psutil.virtual_memory()
-    found = [(machine.total, machine.available)]
-    with suppress(OSError):
-        for line in Path("/proc/self/cgroup").read_text().splitlines():
-            _, controller, inner = line.split(":", 2)
-            if controller in _CGROUPS:
-                root, *names = _CGROUPS[controller]
-                # A container sees its own cgroup at the root, whatever that file calls it.
-                for folder in (own := Path(inner.lstrip("/")), *own.parents):
-                    with suppress(OSError, ValueError):  # It is not there, or its limit is "max".
-                        found += _of_cgroup(root / folder, machine.total, *names)
-    return found
-
-
-def _of_cgroup(
-    folder: Path, machine_bytes: int, limit: str, used: str, reclaimable: str
-) -> list[tuple[int, int]]:
-    if (most := int((folder / limit).read_text())) >= machine_bytes:
-        return []
-    counts = dict(line.split() for line in (folder / "memory.stat").read_text().splitlines())
-    return [(most, most - int((folder / used).read_text()) + int(counts.get(reclaimable, 0)))]

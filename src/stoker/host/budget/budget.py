@@ -1,0 +1,180 @@
+"""What a host does as it fills, from the mildest to the last resort.
+
+It puts resting sessions out sooner, hands shards on, and refuses new sessions. Those three count
+what it would inherit from a lost host. Only when its own memory is nearly spent does a session that
+has been admitted wait to come back into it.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from contextlib import asynccontextmanager
+from math import inf
+
+from msgspec.structs import replace
+
+from stoker.context import NodeContext
+from stoker.errors import Unavailable
+from stoker.host.budget.holdings import AGENT_BYTES, SESSION_BYTES, InUse, Weights, weigh
+from stoker.host.budget.meter import Meter, Reading
+from stoker.host.budget.sharing import Peer, Share, inheritance
+from stoker.host.core.state import HostState, SessionState
+from stoker.protocol.gauge import Gauge
+
+REVIEW_S = 1.0
+PUT_OUT_FROM, PUT_OUT_ALL, REFUSE_FROM, SPENT = 0.5, 0.7, 0.75, 0.9
+"""Shares of its memory."""
+REST_S_MIN = 2.0
+LOAD_MAX = 0.9
+INHERITED_LOAD_COUNTS = 0.5
+"""Much of a host's load is in commits and wake-ups, which its heirs are making anyway."""
+LAG_S_MIN = 0.02
+"""A busy host does more by making larger batches. So while its timers are no later than this, its
+load refuses nobody."""
+LOAD_REVIEWS = 5
+"""The load is a mean over about this many."""
+WAIT_S_MAX = 10.0
+NO_MEMORY = "the session's host has no memory to spare until some of its turns have ended"
+SHORT = "{} needs {:.0%} of its memory, with what it may inherit, so it refuses new sessions."
+
+
+class Budget:
+    """A simulation has no `meter`. Its hosts use what their sessions weigh, and have no load."""
+
+    def __init__(self, ctx: NodeContext, state: HostState, meter: Meter | None) -> None:
+        self.gauge = Gauge(ctx.node.memory_bytes)
+        self.share = Share()
+        self.sessions_by_memory = self.sessions_by_load = inf
+        """How many sessions like those that are working it could carry."""
+        self.copies: Callable[[], Iterable[SessionState]] = tuple
+        """Gives the sessions that it keeps as a standby."""
+        self.lag_s: Callable[[], float] = float
+        self._ctx, self._state, self._meter = ctx, state, meter
+        self._now = asyncio.get_running_loop().time
+        self._in_use: InUse | None = None
+        self._bytes_for_each = 1.0
+        self._promised = 0
+        """The bytes that it has made room for since the last review."""
+        self._loading = 0
+        """Those of the sessions that it is reading, which no review sees."""
+        self._busy = self._now(), 0.0
+        """When it last read how long its loop has been busy, and that."""
+        self._working = 0.0
+        """The count of working sessions, as a mean over the same time as the load."""
+        self._waiting = deque[tuple[int, asyncio.Future[None]]]()
+
+    def _own_share(self, more: int = 0) -> float:
+        size = self.gauge.memory_used + self._promised + self._loading + more
+        return self.gauge.share_of_memory(size)
+
+    @property
+    def is_pressed(self) -> bool:
+        """It should drop any copy that it can do without."""
+        return self._own_share() > PUT_OUT_ALL
+
+    @property
+    def is_spent(self) -> bool:
+        return self._own_share() > SPENT
+
+    def has_room_for(self, size: int) -> bool:
+        """For a copy that it can do without. If so, that counts from now on."""
+        if has_room := self._own_share(size) < PUT_OUT_FROM:
+            self._promised += size
+        return has_room
+
+    def rest_s(self, usual_s: float) -> float:
+        """For how long a session that has nothing to do may stay in memory."""
+        left = (PUT_OUT_ALL - self.gauge.memory) / (PUT_OUT_ALL - PUT_OUT_FROM)
+        return min(max(left * usual_s, REST_S_MIN), usual_s)
+
+    @asynccontextmanager
+    async def room_for(self, weight: int) -> AsyncIterator[None]:
+        """For as long as a session is being loaded. Raises `Unavailable` after a while."""
+        size = int((SESSION_BYTES + AGENT_BYTES + weight) * self._bytes_for_each)
+        turn = asyncio.Future[None]()
+        self._waiting.append((size, turn))
+        self._let_in()
+        try:
+            if not turn.done():
+                self._ctx.counters["loads_held_for_memory"] += 1
+                await asyncio.wait([turn], timeout=WAIT_S_MAX)
+            if not turn.done():
+                raise Unavailable(NO_MEMORY)
+            yield
+        finally:
+            if not turn.cancel():
+                self._loading -= size
+                self._promised += size
+
+    def _fits(self, size: int) -> bool:
+        """With nothing under way, no wait would make room."""
+        is_under_way = self._state.working or self._promised or self._loading
+        return self._own_share(size) <= SPENT or not is_under_way
+
+    async def run(
+        self, peers: Callable[[], tuple[int, Sequence[Peer]]], is_moving: Callable[[], bool]
+    ) -> None:
+        """`peers` gives this host's weight, and the others."""
+        while True:
+            await self._measure(is_moving())
+            self._review(*peers(), is_moving())
+            await asyncio.sleep(REVIEW_S)
+
+    async def _measure(self, is_moving: bool) -> None:
+        limit, base, load = self._ctx.node.memory_bytes, 0, 0.0
+        if self._meter is None:
+            weights = self._weigh() if limit else Weights()
+        elif (reading := await self._meter.read()) is None:
+            return
+        else:
+            within_reach, weights = reading.resident + reading.shared + reading.free, self._weigh()
+            limit, load = min(limit or within_reach, within_reach), self._load(reading, is_moving)
+            self._in_use = self._in_use or InUse(reading.resident)
+            self._bytes_for_each = self._in_use.bytes_for_each(reading.resident, sum(weights))
+            base = self._in_use.base + reading.shared
+        working, resting, copies = (int(each * self._bytes_for_each) for each in weights)
+        used = base + working + resting + copies
+        self.gauge, self._promised = Gauge(limit, used, working, resting, copies, load), 0
+
+    def _weigh(self) -> Weights:
+        return weigh(self._state.shards.values(), self.copies())
+
+    def _load(self, reading: Reading, is_moving: bool) -> float:
+        now, busy_s = self._now(), self._ctx.cpu_s() + reading.waited_s
+        (then, was_s), self._busy, load = self._busy, (now, busy_s), self.gauge.load
+        if self._in_use is None or is_moving:  # A replay takes all spare time on purpose.
+            return load
+        self._working += (len(self._state.working) - self._working) / LOAD_REVIEWS
+        return load + (min((busy_s - was_s) / (now - then), 1.0) - load) / LOAD_REVIEWS
+
+    def _review(self, weight: int, others: Sequence[Peer], is_moving: bool) -> None:
+        size, load = inheritance(weight, others)
+        gauge = self.gauge = replace(
+            self.gauge, inherits_bytes=size, inherits_load=INHERITED_LOAD_COUNTS * load
+        )
+        self.share.review(gauge, [each for its, each in others if its], is_moving)
+        needs = gauge.memory - gauge.share_of_memory(gauge.resting_bytes)
+        self.sessions_by_memory = self._fitting(needs)
+        load = gauge.load + gauge.inherits_load
+        is_near = load > LOAD_MAX / 2 and self.lag_s() >= LAG_S_MIN
+        self.sessions_by_load = self._working * LOAD_MAX / load if is_near else inf
+        self._ctx.warnings.pop("memory", None)
+        if needs > REFUSE_FROM:
+            self._ctx.warnings["memory"] = SHORT.format(self._ctx.node.name, needs)
+        self._let_in()
+
+    def _fitting(self, needs: float) -> float:
+        """How many working sessions would take that share of its memory to `REFUSE_FROM`, if the
+        other hosts grow alike. While it is far from that, the few that it has say little."""
+        gauge, count = self.gauge, len(self._state.working)
+        grows = gauge.share_of_memory(gauge.working_bytes + gauge.inherits_bytes)
+        if not (count and grows) or needs < REFUSE_FROM / 2:
+            return inf
+        return max(count * (1 + (REFUSE_FROM - needs) / grows), 1)
+
+    def _let_in(self) -> None:
+        while self._waiting and (self._waiting[0][1].done() or self._fits(self._waiting[0][0])):
+            size, turn = self._waiting.popleft()
+            if not turn.done():
+                self._loading += size
+                turn.set_result(None)

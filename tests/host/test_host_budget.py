@@ -1,0 +1,152 @@
+"""A host keeps within its memory and its load, with room for what it may inherit."""
+
+import asyncio
+from itertools import count
+
+import pytest
+
+import stoker
+from stoker.errors import Refused
+from stoker.host.budget import budget, sharing
+from stoker.host.budget.holdings import InUse
+from stoker.host.budget.meter import Meter, Reading
+from stoker.protocol.gauge import Gauge
+from stoker.protocol.sharding import shard_of
+from tests.host.rig import crash_hosts, reach, simulated, turn
+
+SIZE, MEMORY = 400_000, 10_000_000
+
+
+async def begin(c):
+    @c.app.tool
+    async def fetch() -> str:
+        return "x" * SIZE
+
+    @c.app.agent
+    async def heavy(seconds: float) -> None:
+        """It holds `SIZE` for good, and works for so long at first and after each message."""
+        await fetch()
+        while True:
+            for _ in range(30):  # After a longer sleep, its turn would be over.
+                await asyncio.sleep(seconds / 30)
+            seconds = await stoker.receive(float)
+            stoker.emit(seconds)
+
+    for node in c.config.nodes:
+        node.memory_bytes = MEMORY
+    await crash_hosts(c)
+    await asyncio.sleep(10)
+    c.fullest = 0.0
+
+    async def watch():
+        while True:
+            c.fullest = max(c.fullest, *(each.memory_used / MEMORY for each in gauges(c)))
+            await asyncio.sleep(0.5)
+
+    c.watching = asyncio.create_task(watch())
+
+
+def gauges(c):
+    return [host.stats().gauge for host in c.hosts.values()]
+
+
+async def fill(c, seconds, ids=None, most=60):
+    """Open one every two seconds, until five in a row are refused."""
+    sessions, refusals = [], 0
+    for id in ids or map("s{}".format, count()):
+        try:
+            sessions.append(await c.user.open("heavy", {"seconds": seconds}, id=id, wait=False))
+            refusals = 0
+        except Refused as refusal:
+            assert "short of memory" in str(refusal)
+            refusals += 1
+        if refusals == 5 or len(sessions) == most:
+            return sessions
+        await asyncio.sleep(2)
+
+
+@simulated(hosts=1, policy="blind")
+async def test_resting_sessions_leave_early_and_none_is_refused(c):
+    await begin(c)
+    sessions = await fill(c, 0.1)
+    assert len(sessions) == 60 and 0.5 < c.fullest < budget.PUT_OUT_ALL
+    assert await turn(sessions[0], 0.1) == 0.1
+
+
+@simulated(hosts=2, policy="blind", shards=16)
+async def test_working_sessions_leave_room_for_a_lost_hosts(c):
+    await begin(c)
+    sessions = await fill(c, 600)
+    assert 0.6 * MEMORY < len(sessions) * SIZE < 0.8 * MEMORY
+    await c.fault("kill", "host", ["host-0"], 30)
+    assert 0.6 < c.fullest < budget.SPENT
+    await asyncio.sleep(700)
+    assert len(await fill(c, 0.1, map("later-{}".format, count()), most=5)) == 5
+    assert not any("memory" in text for host in c.hosts.values() for text in host.stats().warnings)
+
+
+@simulated(hosts=1, policy="blind")
+async def test_a_crowd_that_wakes_takes_turns_in_memory(c):
+    await begin(c)
+    sessions = await fill(c, 0.1)
+    await asyncio.sleep(200)
+    assert await asyncio.gather(*(turn(each, 5.0) for each in sessions)) == [5.0] * 60
+    assert c.fullest < 1 and c.counters()["loads_held_for_memory"]
+
+
+@simulated(hosts=4, policy="blind", shards=32)
+async def test_a_host_with_the_busy_shards_hands_some_on_and_later_asks_for_them(c):
+    await begin(c)
+    host = c.hosts["host-0"]
+    await reach(lambda: len(host.shards) == 8)
+    own = {*host.shards}
+    ids = (id for id in map("s{}".format, count()) if shard_of(id, 32) in own)
+    assert len(await fill(c, 300, ids, most=22)) == 22
+    assert len(host.shards) < 8 and c.fullest < budget.SPENT
+    await reach(lambda: len(host.shards) == 8, 1000)
+
+
+@simulated(hosts=1, policy="blind")
+async def test_a_host_takes_only_the_sessions_that_its_core_can_carry(c, monkeypatch):
+    monkeypatch.setattr("stoker.host.serving.admission.SESSIONS_MIN", 4)
+    await begin(c)
+    rt, busy_s = c.hosts["host-0"]._rt, 0.0
+
+    class EachSessionTakesATenth:
+        async def read(self):
+            nonlocal busy_s
+            busy_s += len(rt.state.working) / 10
+            return Reading(0, 0, 1 << 40, busy_s)
+
+    rt.budget.lag_s = lambda: budget.LAG_S_MIN
+    rt.budget._meter, opened = EachSessionTakesATenth(), 0
+    for _ in range(20):
+        try:
+            opened += bool(await c.user.open("once", {"label": "", "seconds": 500}, wait=False))
+        except Refused as refusal:
+            assert "short of CPU" in str(refusal)
+        await asyncio.sleep(3)
+    assert opened in (9, 10)
+
+
+def test_memory_that_sessions_have_left_counts_as_free_until_the_process_grows():
+    in_use = InUse(100)
+    assert in_use.bytes_for_each(1100, 500) == 2
+    assert in_use.bytes_for_each(1100, 100) == 2
+    assert in_use.bytes_for_each(600, 100) == 2
+    assert in_use.bytes_for_each(700, 100) == 6
+
+
+def test_a_host_inherits_by_its_weight_from_the_fullest_other():
+    others = [(64, Gauge(working_bytes=900, load=0.3)), (32, Gauge(working_bytes=100, load=0.8))]
+    assert sharing.inheritance(64, others) == (600, pytest.approx(0.4))
+
+
+async def test_the_meter_counts_workers():
+    child = await asyncio.create_subprocess_exec("sleep", "60")
+    try:
+        meter = Meter(lambda: {child.pid: 1})
+        assert (await meter.read()).free > 0 and meter._known[child.pid][1] > 0
+    finally:
+        child.kill()
+        await child.wait()
