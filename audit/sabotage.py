@@ -42,6 +42,10 @@ EDITS = {
             "(set() if self._tree.stamps else self._differing()) |",
         )
     ],
+    "links": [("host/files/borrowing.py", "await self._make_links(names, found)", "pass")],
+    "link-tenants": [
+        ("host/files/borrowing.py", "session.tenant, source.name", "None, source.name")
+    ],
     "files-under-way": [("host/shards/compaction.py", "self._files_under_way(suspects)", "set()")],
     "early-ack": [
         (

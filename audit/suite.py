@@ -40,6 +40,8 @@ def _without(safeguard, profile, *checks, seconds=45):
 JOBS = [
     _probes("books_while_cells_change"),
     _probes("lost_cells"),
+    _probes("shared_checkpoints"),
+    _probes("checkpoints_through_power_cuts"),
     _probes("books_in_a_deploy"),
     _probes("frameworks_in_a_storm"),
     _probes("expiry"),

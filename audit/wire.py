@@ -53,8 +53,11 @@ class Wire:
                 asyncio.timeout(limit_s or random.choice([0.02, 0.5, 2, 2, 4, 8])),
                 self.request(method, host, path, tenant, body, headers) as response,
             ):
-                is_json = response.content_type == "application/json"
-                body = await (response.json() if is_json else response.text())
+                kinds = {
+                    "application/json": response.json,
+                    "application/octet-stream": response.read,
+                }
+                body = await kinds.get(response.content_type, response.text)()
                 return Reply(response.status, body, host, since)
         if time.time() - since > 0.6:
             self._shunned[host] = time.time() + 2

@@ -44,13 +44,18 @@ def planned_files(number):
     return {f"{rng.randrange(3)}/{rng.randrange(4)}": rng.choice(contents) for _ in range(3)}
 
 
+def _files_in(top):
+    found = {}
+    for path in top.glob("*/*"):
+        content = os.readlink(path) if path.is_symlink() else zlib.crc32(path.read_bytes())
+        found[str(path.relative_to(top))] = content
+    return found
+
+
 @app.stateful(directory=True)
 class Files:
     def edit(self, number: int, fails: bool) -> list[Any]:
-        top, found = stoker.directory(), {}
-        for path in top.glob("*/*"):
-            content = os.readlink(path) if path.is_symlink() else zlib.crc32(path.read_bytes())
-            found[str(path.relative_to(top))] = content
+        found = _files_in(top := stoker.directory())
         for name, content in planned_files(number).items():
             (path := top / name).parent.mkdir(exist_ok=True)
             path.unlink(missing_ok=True)
@@ -76,6 +81,30 @@ async def editor(warm: bool) -> None:
             stoker.emit(await files.edit(*await stoker.receive(tuple[int, bool])))
         except stoker.CallFailed as error:
             stoker.emit([None if error.kind == "AssertionError" else str(error)])
+
+
+@app.stateful(directory=True)
+class Heirloom(WarmFiles):
+    def look(self) -> dict[str, Any]:
+        return _files_in(stoker.directory())
+
+
+@app.agent
+async def heir(source: tuple[str, str] | None, edits: list[int], ends: bool) -> None:
+    """It keeps its files as `first` after one edit, and as `main` after all."""
+    try:
+        files = await Heirloom.kept("main", first=source and stoker.Checkpoint(*source))
+    except stoker.CallFailed as error:
+        stoker.emit(error.kind)
+        return
+    found = await files.look()
+    for number in edits:
+        await files.edit(number, False)
+        if number == edits[0]:
+            await files.checkpoint("first")
+    stoker.emit(found)
+    if not ends:
+        await stoker.receive()
 
 
 @app.tool
