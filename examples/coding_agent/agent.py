@@ -1,4 +1,4 @@
-"""A coding assistant. A planner splits each request among developers, who share one checkout."""
+"""A coding assistant. A planner splits each request among developers, who each work in a fork."""
 
 import asyncio
 import os
@@ -25,12 +25,17 @@ iconv -f UTF-8 -t UTF-8 /tmp/diff &> /dev/null ||
     git -c core.attributesFile=/tmp/binary diff --cached --binary > /tmp/diff
 """
 """A diff that is not UTF-8 becomes a binary patch, which `git apply` takes too."""
-STOP = "stop"
+RECORD = """
+git add --all && git update-ref {ref} $(git commit-tree -p {parent} -m Work $(git write-tree))
+"""
+"""Makes the files into a commit that is on no branch, so the user's history does not change."""
+BASE, WORK = "refs/turn/base", "refs/turn/work"
+STOP, UNDO = "stop", "undo"
 STEPS_MAX, DEVELOPERS_MAX = 40, 8
 
 PLANNER = (
     f"You lead a team. Look at the project, and split the user's request into 1 to {DEVELOPERS_MAX}"
-    " tasks. Developers will do them side by side, so no two tasks may change the same file."
+    " tasks. Developers will do them side by side, so no two tasks may change the same lines."
 )
 DEVELOPER = "You are a developer. Do your task, test it, and then say briefly what you changed."
 
@@ -65,6 +70,20 @@ class Repo(stoker.Workspace):
 
     async def commit(self, message: str) -> None:
         await self._must("git commit --quiet --allow-empty-message --file -", message)
+
+    async def record_base(self) -> None:
+        await self._must(RECORD.format(ref=BASE, parent="HEAD"))
+
+    async def bundle(self) -> stoker.File:
+        """All that has changed since the base was recorded."""
+        await self._must(RECORD.format(ref=WORK, parent=BASE))
+        await self._must(f"git bundle create --quiet /tmp/bundle {BASE}..{WORK}")
+        return await self.get_file("/tmp/bundle")
+
+    async def merge(self, bundle: stoker.File) -> stoker.Output:
+        await self.put_file("/tmp/bundle", bundle)
+        await self._must(f"git fetch --quiet /tmp/bundle {WORK}")
+        return await self.run("git cherry-pick --no-commit FETCH_HEAD")
 
     async def _must(self, command: str, stdin: str = "") -> None:
         if (output := await self.run(command, stdin)).exit_code:
@@ -104,6 +123,38 @@ async def developer(name: str, task: str, repo: Repo) -> str:
     return await work(chat, {each: getattr(repo, each) for each in names}, name)
 
 
+@app.agent
+async def developer_apart(name: str, task: str, base: stoker.Checkpoint) -> tuple[str, stoker.File]:
+    """Its fork is kept under its name, so the user can read its work even after a stop."""
+    await stoker.Checkpoint(base.session, name).drop()
+    fork = await Repo.kept(name, first=base)
+    return await developer(name, task, fork), await fork.bundle()
+
+
+async def merged(repo: Repo, report: str, bundle: stoker.File) -> str:
+    before = await repo.checkpoint("before-merge")
+    try:
+        if (merge := await repo.merge(bundle)).exit_code:
+            await repo.rewind(before)
+            return f"{report}\nThis work was left out, since it did not merge: {merge.text}"
+        return report
+    finally:
+        bundle.checkpoint.drop()
+
+
+async def develop(repo: Repo, tasks: dict[str, str]) -> list[str]:
+    """A lone developer needs no fork, and so finds the shell as earlier turns have left it."""
+    if len(tasks) == 1:
+        return [await developer(name, task, repo) for name, task in tasks.items()]
+    await repo.record_base()
+    base = await repo.checkpoint("base")
+    team = [developer_apart(name, task, base) for name, task in tasks.items()]
+    return [
+        str(each) if isinstance(each, BaseException) else await merged(repo, *each)
+        for each in await asyncio.gather(*team, return_exceptions=True)
+    ]
+
+
 async def take_turn(repo: Repo, chat: stoker.Chat) -> str:
     chat.add("The project's files:", repo.run("git ls-files"))
     await work(chat, {"search": repo.search, "read": repo.read}, "planner")
@@ -111,9 +162,8 @@ async def take_turn(repo: Repo, chat: stoker.Chat) -> str:
     tasks = {f"dev-{n}": task for n, task in enumerate(plan.tasks[:DEVELOPERS_MAX], 1)}
     stoker.emit({"plan": tasks})
 
-    team = [developer(name, task, repo) for name, task in tasks.items()]
-    reports = [str(each) for each in await asyncio.gather(*team, return_exceptions=True)]
-
+    await repo.checkpoint(UNDO)
+    reports = await develop(repo, tasks)
     tests, diff = await repo.test(), await repo.diff()
     summary = await chat.ask(reports, tests.text, "Sum up the work, as a commit message.")
     question = {"commit": summary, "tests_pass": tests.exit_code == 0, "diff": diff}
@@ -135,21 +185,43 @@ async def respond(request: str, repo: Repo, chat: stoker.Chat) -> None:
     stoker.emit({"answer": answer})
 
 
+async def undo(repo: Repo, chat: stoker.Chat) -> None:
+    """Put the checkout back as the last turn found it, with its commits and its ignored files."""
+    try:
+        await repo.rewind(stoker.Checkpoint(stoker.info().session, UNDO))
+    except stoker.CallFailed as failure:
+        stoker.emit({"answer": f"Nothing was undone: {failure}"})
+    else:
+        chat.add("I have undone your last turn.")
+        stoker.emit({"answer": "Undone."})
+
+
+@app.agent
+async def template() -> stoker.Checkpoint:
+    """A checkout that any number of assistants can begin from, and that is stored only once."""
+    await (repo := Repo()).clone()
+    return await repo.checkpoint("latest")
+
+
 @app.agent
 async def assistant(
-    request: str = "", repo: Repo | None = None, chat: stoker.Chat | None = None
+    request: str = "", template: str = "", repo: Repo | None = None, chat: stoker.Chat | None = None
 ) -> None:
     """One turn. Any message stops its work, and unless that is STOP it is the next request."""
     if repo is None or chat is None:
-        repo, chat = Repo(), coder.chat(system=PLANNER)
-        await repo.clone()
+        first = stoker.Checkpoint(template, "latest") if template else None
+        repo, chat = await Repo.kept("main", first=first), coder.chat(system=PLANNER)
+        if not template:
+            await repo.clone()
     request = request or await stoker.receive(str)
     message = stoker.receive(str)
-    if request != STOP:
+    if request == UNDO:
+        await undo(repo, chat)
+    elif request != STOP:
         async with asyncio.TaskGroup() as group:
             turn = group.create_task(respond(request, repo, chat))
             await asyncio.wait([turn, message], return_when=asyncio.FIRST_COMPLETED)
             turn.cancel()
         if turn.cancelled():
             stoker.emit({"stopped": (await repo.run("git status --short")).text})
-    stoker.restart("" if message.cancel() else message.result(), repo, chat)
+    stoker.restart("" if message.cancel() else message.result(), repo=repo, chat=chat)

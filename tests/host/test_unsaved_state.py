@@ -65,6 +65,14 @@ async def begin(c):
                     await asyncio.gather(later(log, "raise", 0), later(log, "unsavable", 1))
                 )
                 continue
+            if text == "lend and raise":
+                stoker.emit(await later(log, "raise", 0))
+                continue
+            if text == "time out":
+                with suppress(stoker.CallFailed):
+                    await log.add.options(retries=0, timeout=1)("raise")
+                stoker.emit(None)
+                continue
             answer = None
             for call in [log.add.options(retries=9 * (it == "retry"))(it) for it in text.split()]:
                 with suppress(stoker.CallFailed, TimeoutError):
@@ -215,3 +223,49 @@ async def test_packs_that_are_sent_together_stay_out_of_the_headroom():
 async def test_another_agents_call_that_is_undone_takes_no_other_with_it(c):
     await turn(session := await begin(c), "share")
     assert await turn(session, "last") == ["raise", "last"]
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+@simulated(shards=1)
+async def test_failed_attempts_whose_work_is_lost_use_no_retry(c, takeover):
+    await (session := await begin(c)).send("retry")
+    await asyncio.sleep(20)
+    await asyncio.gather(crash_sandboxes(c), crash_hosts(c) if takeover else asyncio.sleep(0))
+    await session.next_event()
+    assert (await turn(session, "last")).count("retry") == 10
+
+
+@pytest.mark.parametrize("line", ["raise", "time out", "lend and raise"])
+@simulated(shards=1)
+async def test_a_failure_that_its_agent_has_seen_is_saved(c, monkeypatch, line):
+    session, begin_job = await begin(c), Directories.begin
+
+    def never_save_apart(directories, job):
+        if job.failed or not job.only_saves:
+            begin_job(directories, job)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Directories, "begin", never_save_apart)
+        await session.send(line)
+        await asyncio.sleep(30)
+    await asyncio.gather(crash_sandboxes(c), crash_hosts(c))
+    await session.next_event()
+    assert await turn(session, "last") == ["raise", "last"] and c.runs["raise"] == 1
+
+
+@simulated(shards=1)
+async def test_a_failure_is_heard_though_there_is_no_room_for_its_work(c, monkeypatch):
+    session, save = await begin(c), DurableDirectory.save
+
+    async def cramped(files, *args):
+        if (c.path / "large").exists():
+            raise NoRoom(1)
+        await save(files, *args)
+
+    monkeypatch.setattr(DurableDirectory, "save", cramped)
+    await session.send("raise")
+    await asyncio.sleep(2)
+    (c.path / "large").touch()
+    async with asyncio.timeout(60):
+        await session.next_event()
+        assert await turn(session, "last") == ["last"]

@@ -13,10 +13,8 @@ from stoker.errors import BadRequest, StokerError
 from stoker.protocol.outcomes import OK
 from stoker.workflow.objects.lifecycle import Lifecycle
 from tests.engines.mock import DONE, ask, delta, engine_on, said, streamed
-from tests.host.rig import simulated, turn
-from tests.host.test_directories import crash_sandboxes
+from tests.host.rig import simulated
 from tests.host.test_generations import ONE, forget_deletions, host, rq
-from tests.host.test_unsaved_state import begin
 from tests.sandbox.rig import on, sandboxes, step, value
 from tests.sandbox.test_import_and_objects import THREAD
 from tests.sandbox.test_tenants_apart import app_in, imports
@@ -56,16 +54,6 @@ def test_a_temporary_path_that_a_script_has_named_is_refused(tmp_path, monkeypat
     held.instance.it = subprocess.check_output(["sh", script], text=True)
     with suppress(BadRequest):
         assert not finish(lifecycle.snapshot(held))
-
-
-@open_bug("nothing is saved between the attempts of a call")
-@simulated(shards=1)
-async def test_a_failed_attempts_work_outlives_its_sandbox(c):
-    await (session := await begin(c)).send("retry")
-    await asyncio.sleep(20)
-    await crash_sandboxes(c)
-    await session.next_event()
-    assert (await turn(session, "last")).count("retry") >= 10
 
 
 @open_bug("each worker repeats an import that leaves something open")

@@ -3,6 +3,10 @@
 
 import pytest
 
+from stoker.workspace.directory import DurableDirectory, NoRoom
+from tests.host.rig import simulated, turn
+from tests.host.test_background_work import drain, holder, work_in_the_background
+from tests.host.test_directories import begin
 from tests.workspace.test_commands import workspace  # noqa: F401
 
 
@@ -30,3 +34,30 @@ async def test_the_shell_keeps_where_its_output_goes(workspace):
     box = workspace()
     await box.shell("exec >log")
     assert not (await box.shell("echo for the log")).text
+
+
+@known("a directory that finds no room at its release is given up")
+@simulated(shards=1)
+async def test_background_work_outlasts_a_release_that_finds_no_room(c, monkeypatch):
+    async def cramped(*_):
+        raise NoRoom(1)
+
+    session, _ = await begin(c)
+    await turn(session, "a")
+    work_in_the_background(c)
+    with monkeypatch.context() as patch:
+        patch.setattr(DurableDirectory, "save", cramped)
+        await drain(c, within_s=60)
+    assert await turn(session, "b") == ["a+b", 1]
+
+
+@known("a stopped node has nowhere to leave its last save")
+@simulated(shards=1)
+async def test_background_work_outlasts_a_stop_while_the_ledger_is_down(c):
+    session, _ = await begin(c)
+    await turn(session, "a")
+    work_in_the_background(c)
+    (node,) = (it.name for it in c.config.nodes if holder(c) in [i.name for i in it.instances])
+    with c.faulty("kill", "ledger", [], 3):
+        await c.stop(node)
+    assert await turn(session, "b") == ["a+b", 1]

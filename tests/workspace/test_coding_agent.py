@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import runpy
+import shutil
 import subprocess
 import uuid
 from pathlib import Path
@@ -56,6 +57,10 @@ TASKS = {
     "look": [("shell", {"command": "cd docs; echo $PORT; ls; jobs -rp | wc -l"})],
     "count": [("shell", {"command": "git log --oneline | wc -l; cat made/* | wc -l; ls docs"})],
 }
+FIRST, LAST = '"""Stated limits', "SILENCE_S = "
+TASKS["top"] = [("edit", {"path": "limits.py", "old": FIRST, "new": f"# top\n{FIRST}"})]
+TASKS["end"] = [("edit", {"path": "limits.py", "old": LAST, "new": f"# end\n{LAST}"})]
+TASKS["clash"] = [("edit", {"path": "limits.py", "old": FIRST, "new": f"# clash\n{FIRST}"})]
 TASKS["recount"] = [("shell", TASKS["count"][0][1] | {"allow_new_shell": True})]
 
 
@@ -169,6 +174,44 @@ async def test_it_keeps_every_file_through_kills_and_a_stop(etcd, model_url, tmp
         report = json.loads((await follow(session, "commit")).value["commit"])
         assert (report["text"], report["restarted"]) == ("2\n201\nadd.md\nhalf\n", False)
         assert len(await session.questions()) == 1
+
+
+async def test_it_forks_merges_and_undoes_on_a_real_repository(model_url, tmp_path, monkeypatch):
+    source = shutil.copytree(Path(stoker.__file__).parent, tmp_path / "stoker")
+    (source / ".gitignore").write_text("__pycache__\n.pytest_cache\n")
+    begin = "git init -q && git add . && git -c user.name=A -c user.email=a@b commit -qm Begin"
+    await asyncio.to_thread(subprocess.run, begin, shell=True, cwd=source, check=True)
+    monkeypatch.setenv("PROJECT", str(source))
+    model = InstanceConfig(name="model", pool="coder", url=model_url, engine="openai")
+    base = ClusterConfig(app=AGENT, data=str(tmp_path / "data"), shards=1)
+    config = layout.plan(base, [[InstanceConfig(name="box"), model]], hosts=1, globals=1, ledgers=0)
+    original = (source / "limits.py").read_text()
+    async with (
+        LocalCluster(config) as cluster,
+        stoker.AsyncClient(cluster.urls) as client,
+        asyncio.timeout(240),
+    ):
+        await (origin := await client.open("template", id="web", keep=True)).result()
+        args = {"request": "Please top clash end", "template": "web"}
+        session = await client.open("assistant", args)
+
+        async def read(name, path="limits.py"):
+            return (await session.files(name).read(path)).decode()
+
+        question = await follow(session, "commit")
+        await origin.delete()
+        assert await read("main") == "# top\n" + original.replace(LAST, f"# end\n{LAST}")
+        assert await read("dev-2") == "# clash\n" + original
+        changes = [it for it in question.value["diff"].splitlines() if it[:2] in ("+#", "-#", "+<")]
+        assert changes == ["+# top", "+# end"]
+        await session.answer(question, True)
+        assert (await follow(session, "answer")).value["answer"].startswith("Committed")
+        assert len((await read("main", ".git/logs/HEAD")).splitlines()) == 2
+        await session.send("undo")
+        assert (await follow(session, "answer")).value["answer"] == "Undone."
+        assert await read("main") == original
+        assert len((await read("main", ".git/logs/HEAD")).splitlines()) == 1
+        assert len(await session.checkpoints()) == 7, "no bundle is left"
 
 
 def test_it_can_be_rehearsed(rehearse):

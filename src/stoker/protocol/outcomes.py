@@ -161,6 +161,9 @@ class Result(Struct, array_like=True, gc=False):
     holds: Holds | None = None
     files: tuple[NewFile, ...] = ()
     """Only on the way from a worker to its node, which stores them and notes that in `holds`."""
+    raised: bool = False
+    """The call has failed for good, and `value` says why. Its object keeps what it did, so this
+    travels as a success, with that state."""
 
     @property
     def size(self) -> int:

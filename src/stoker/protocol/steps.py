@@ -66,6 +66,8 @@ class Target(Wire):
     """Left out when the sandbox should still hold `state_version`. It may ask."""
     files: str = ""
     """For a rewind: the manifest whose files take the place of the object's own."""
+    is_last_try: bool = False
+    """If its object keeps what a failed call did, a failure is reported together with that."""
 
 
 class Invoke(Wire):

@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 from enum import Enum, IntEnum
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from stoker.protocol.outcomes import OK, Result
+from stoker.protocol.outcomes import OK, Result, Retry
 from stoker.protocol.steps import Invoke, Run
 from stoker.workflow.keeping import LAST_SAVE, SAVE, Keeping
 from stoker.workflow.objects.leftovers import Programs
@@ -23,6 +24,12 @@ class Prepare(IntEnum):
     REUSE = 0
     CONSTRUCT = 1
     RESTORE = 2
+
+
+class FailedCall(NamedTuple):
+    run: Run
+    invoke: Invoke
+    failure: Result
 
 
 class SandboxJob(Struct, eq=False, gc=False):
@@ -55,6 +62,26 @@ class SandboxJob(Struct, eq=False, gc=False):
     """It has ended, and its object lives on."""
     verdict: Result | Refusal | None = None
     """What the controller will hear. Once set, it stands, whatever the tool goes on to return."""
+    failed: "FailedCall | None" = None
+    """Set while it goes on as the save of its own failure."""
+
+    def become_its_save(self, failure: Result) -> None:
+        self.failed = FailedCall(self.run, self.invoke, failure)
+        name = f"{self.invoke.name.rpartition('.')[0]}.{SAVE}"
+        self.invoke = replace(self.invoke, name=name, args=b"{}")
+        self.run = replace(self.run, work=self.invoke, timeout_s=None)
+        self.prepare, self.verdict, self.intact, self.saving = Prepare.REUSE, None, False, False
+
+    def become_its_call(self, saved: Result, is_wanted: bool) -> None:
+        """Give its verdict, after that save. If the work cannot be saved, the failure stands
+        alone. If the sandbox is at fault, the call runs again."""
+        assert self.failed is not None and self.verdict is not None
+        (self.run, self.invoke, failure), self.failed = self.failed, None
+        if self.verdict is saved and saved.status is OK:
+            saved.value, saved.raised = failure.value, True
+            saved.timing.recompute_s = failure.timing.recompute_s
+        elif is_wanted and type(self.verdict) is Result and self.verdict.retry is not Retry.FREE:
+            self.verdict = failure
 
     @property
     def only_saves(self) -> bool:

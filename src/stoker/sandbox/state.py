@@ -149,15 +149,19 @@ class SandboxState:
         return True
 
     def ended(self, job: SandboxJob, result: Result) -> None:
-        job.running = False
         if job.verdict is None:
             job.verdict = result
+        if job.keeps and self._saves_its_failure(job):
+            return self._runner.begin(job)
+        job.running = False
         self.notices.append(job)
         if target := job.invoke.target:
             session = self._sessions[job.run.session]
             held = session.objects[target.object]
             # What cannot be saved is undone, or it would fail every later call too.
             refused = job.only_saves and job.verdict is result and result.status is not OK
+            if job.failed:
+                job.become_its_call(result, self._is_wanted(job))
             # So is a rewind that does not count, since no later call could go on from it.
             stays = job.keeps and job.intact and not (refused or target.files)
             held.job, held.kept = None, job if stays else None
@@ -166,6 +170,23 @@ class SandboxState:
                 result.state_version = held.version
                 session.saved.pop(target.object, None)  # The result has those files too.
             self._advance(session, target.object, held)
+
+    def _is_wanted(self, job: SandboxJob) -> bool:
+        return self._jobs.get((job.run.instance, job.run.key)) is job
+
+    def _saves_its_failure(self, job: SandboxJob) -> bool:
+        """A failure that its agent will see is reported only with what the call did, so the two
+        commit together. If this is such a failure, the job now goes on as that save."""
+        failure, target = job.verdict, _target(job)
+        if type(failure) is not Result or failure.status is OK or job.only_saves or target.files:
+            return False
+        is_final = failure.retry is Retry.NEVER
+        is_final |= failure.retry is Retry.COUNTED and target.is_last_try
+        held = self._sessions[job.run.session].objects[target.object]
+        if not (is_final and job.intact and self._is_wanted(job)) or held.next or held.doomed:
+            return False
+        job.become_its_save(failure)
+        return True
 
     def gone(self, object_id: str) -> None:
         """The runner holds nothing of this object any more, whether or not it was asked."""

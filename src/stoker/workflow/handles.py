@@ -16,7 +16,7 @@ import msgspec
 
 from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
-from stoker.protocol.outcomes import Entry
+from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.protocol.signals import Length
 from stoker.workflow.calls import Call, CallKind, Parked, strayed
 from stoker.workflow.checkpoints import Checkpoint, new_checkpoint
@@ -26,7 +26,7 @@ from stoker.workflow.encoding.purposes import PURPOSE, Purpose, encoding_for
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
 from stoker.workflow.keeping import CHECKPOINT, LAST_SAVE, REWIND, SAVE, TAKE_UP
-from stoker.workflow.replay.futures import Future, Work, fingerprint
+from stoker.workflow.replay.futures import Future, Work, fingerprint, is_done
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.rules import EXACT_RULES
@@ -106,17 +106,24 @@ class _Invocation(Work):
             raise
         if self.call.chats and type(outcome[1]) is FutureJson:
             outcome[1].originals = self.originals
-        elif (target := self.call.object) is not None:
-            run = self.target._run
-            if run.decisions.current and run.decisions.current.undone:
-                how = f"a call of {self.call.name} was undone, but the code now wants it"
-                run.abandon_step(strayed(run.origin.name, how))
-            target.state, target.state_version = entry.state, entry.state_version
+        elif self.call.object is not None:
+            self._take_state(entry)
         return outcome
+
+    def _take_state(self, entry: Entry) -> None:
+        run, target = self.target._run, self.target._state
+        if run.decisions.current and run.decisions.current.undone:
+            how = f"a call of {self.call.name} was undone, but the code now wants it"
+            run.abandon_step(strayed(run.origin.name, how))
+        target.state, target.state_version = entry.state, entry.state_version
 
     def abandon(self, entry: Entry | None) -> None:
         if entry is not None and entry.state_version:
-            self.target._run.decisions.consult().undone = True
+            if entry.status is OutcomeStatus.FAILED and not is_done(self.future):
+                self.owes_a_save = False  # Its failure has come with what it did.
+                self._take_state(entry)
+            else:
+                self.target._run.decisions.consult().undone = True
         if self.owes_a_save:
             self.save()
 

@@ -14,7 +14,13 @@ from stoker.host.storage.files import files_in, holds_of, kept_layers, of_layers
 from stoker.host.storage.records import Kept, Pinned
 from stoker.limits import CHECKPOINTS_MAX, SESSION_BLOBS_MAX
 from stoker.protocol.outcomes import Holds, Result, failed
-from stoker.workflow.checkpoints import checkpoint_in, is_checkpoint, is_rewind, source_of
+from stoker.workflow.checkpoints import (
+    checkpoint_in,
+    is_checkpoint,
+    is_rewind,
+    object_name,
+    source_of,
+)
 
 
 def within_limits(step: StepState, result: Result) -> Result:
@@ -32,10 +38,9 @@ def within_limits(step: StepState, result: Result) -> Result:
 def _with_its_names(step: StepState, result: Result) -> Result:
     """The result of a call that has left an object with files, as it is to be committed."""
     session, call, holds = step.session, step.future.call, result.holds
-    assert holds is not None and call.object is not None
-    maker, number = call.lent or (step.future.owner.start.agent, call.object.number)
-    holds = replace(holds, object=f"{call.name.rpartition('.')[0]}@{maker}:{number}")
-    if is_checkpoint(call):
+    assert holds is not None
+    holds = replace(holds, object=object_name(call, step.future.owner.start.agent))
+    if is_checkpoint(call) and not result.raised:
         name = checkpoint_in(call).name
         holds = replace(holds, checkpoint=name, follower=name if is_rewind(call) else "")
     followers = (it.name for it in session.history.kept.values() if it.follows == holds.object)

@@ -307,6 +307,10 @@ class Dispatch:
                 order += history.loan(call.lent).count << 32
             version = history.newest_version(item.state_version)
             target = Target(name, history.fence, order, item.init_args, version, state, files)
+            if call.keeps:
+                if step.failures and step.failed_under not in (0, history.fence):
+                    step.failures = 0  # What they did went with their sandbox, so they are undone.
+                target.is_last_try = step.failures >= call.retries
         named = attaching.for_a_tool(step.session, call.args) if history.kept else None
         return Invoke(
             call.name, call.args, history.opened.version, target, step.session.tenant,
@@ -365,8 +369,9 @@ class Dispatch:
     def store_attempts(self, step: StepState, suspicion: Suspicion) -> None:
         agent, call = step.future.owner.start.agent, step.future.call
         record = Suspected(
-            agent, call.index, call.fingerprint, suspicion, step.failures, step.counted
-        )
+            agent, call.index, call.fingerprint, suspicion, step.failures, step.counted,
+            step.failed_under,
+        )  # fmt: skip
         self._proposals.propose(step.session, record)
 
     # Time

@@ -206,6 +206,8 @@ class Proposals:
         entry.state, entry.state_version = result.state, result.state_version
         if result.state_version:
             entry.lent = future.call.lent
+            if result.raised:
+                entry.status = OutcomeStatus.FAILED
         entry.pool, entry.stop = state.billed_pool(step), result.stop
         entry.holds = result.holds
         if result.cache_shared:  # These would tell one tenant what another has asked.

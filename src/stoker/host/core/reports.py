@@ -194,6 +194,7 @@ class StepReports:
             self._counters["retries"] += 1
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures, step.counted = step.failures + 1, done.attempt
+            step.failed_under = done.fence
             self._dispatch.store_attempts(step, step.stored or _stored_suspicion(step))
             self._dispatch.again(step, delay_s * self._state.rng.uniform(0.5, 1))
         elif result.retry is Retry.PARK or _needs_operator(step, result):

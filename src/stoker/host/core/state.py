@@ -502,6 +502,7 @@ class StepState(StepInfo):
         "bounces",
         "claimed_round",
         "counted",
+        "failed_under",
         "failures",
         "future",
         "gated_s",
@@ -544,8 +545,8 @@ class StepState(StepInfo):
         self.attempt = 0
         """The attempt whose failure counts. 0: one that an earlier owner sent."""
         self.sends = self.failures = self.bounces = self.move = self.claimed_round = 0
-        self.counted = 0
-        """The last attempt among its `failures`."""
+        self.counted = self.failed_under = 0
+        """The last attempt among its `failures`, and the fence of the binding that it had."""
         self.held_back = 0
         """How many of its `sends` a controller kept from the server."""
         self.gated_s = 0.0
@@ -561,6 +562,7 @@ class StepState(StepInfo):
         self.timer: Timer[Timed] | None = None
         if future.replayed and (earlier := self.earlier_attempts()):
             self.failures, self.counted = earlier.failures, earlier.attempt
+            self.failed_under = earlier.fence
 
     def earlier_attempts(self) -> Suspected | None:
         call, suspects = self.future.call, self.session.history.suspects

@@ -176,6 +176,8 @@ class Suspected(_Record, tag=10):
     failures: int = 0
     attempt: int = 0
     """The last of those. Its controller may report it to the next owner too."""
+    fence: int = 0
+    """For an object's call, the binding under which they failed."""
 
 
 class Ticked(_Record, tag=11):
