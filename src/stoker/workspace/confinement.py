@@ -10,6 +10,8 @@ from pathlib import Path
 
 from stoker.errors import ConfigError
 from stoker.limits import MIB
+from stoker.workspace import images
+from stoker.workspace.firewall import ports_by_host
 
 TEXT_BYTES_MAX = 2 * MIB
 """The limit on output, or on a file that is read. JSON six times as long still fits."""
@@ -36,6 +38,10 @@ class Confinement:
 
     network: bool = False
     """Reach all that the machine can. The workspace still has its own loopback and ports."""
+    hosts: Sequence[str] = ()
+    """In place of `network`: reach only these, over TCP. With no port, one has 80 and 443."""
+    image: str | Path | None = None
+    """A folder to show as the root, read-only, in place of the machine's programs and settings."""
     readable: Sequence[str | Path] = ()
     """Further files and folders to show, read-only and at their own paths."""
     env: Mapping[str, str] = field(default_factory=dict)
@@ -60,16 +66,30 @@ class Confinement:
         paths = self.readable
         if not isinstance(paths, list | tuple) or not all(map(os.path.isabs, paths)):
             raise ConfigError(f"`readable` must be a list of absolute paths, not {paths!r}")
+        if ports_by_host(self.hosts) and self.network:
+            raise ConfigError("give `hosts` or `network=True`, which allows every host, not both")
+        image = self.image
+        if image is not None and not (isinstance(image, str | Path) and os.path.isabs(image)):
+            raise ConfigError(f"`image` must be the absolute path of a folder, not {image!r}")
+        if (self.hosts or image) and not self.bubblewrap:
+            raise ConfigError("`hosts` and `image` need bubblewrap")
+
+    def python_command(self, program: str, *options: str) -> list[str]:
+        """Runs one of this package's programs in the confinement."""
+        if self.image:
+            return images.python_command(program, "-IS", *options)
+        return [sys.executable, "-IS", *options, str(_INIT.with_name(program))]
 
     def environment(self) -> dict[str, str]:
-        path = f"{Path(sys.executable).parent}:/usr/local/bin:/usr/bin:/bin"
+        own = f"{Path(sys.executable).parent}:/usr/local/bin:/usr/bin:/bin"
+        path = images.PATH if self.image else own
         home = "/tmp" if self.bubblewrap else str(Path.home())
         plain = {"LANG": "C.UTF-8", "TERM": "dumb", "PYTHONUNBUFFERED": "1"}
         return {"PATH": path, "HOME": home, **plain, **self.env}
 
-    def command_line(self, directory: Path, files: Mapping[str, int]) -> list[str]:
-        """Starts `init_main` in `directory`. `files` has descriptors whose data is to be shown."""
-        init = [sys.executable, "-IS", str(_INIT)]
+    def command_line(self, directory: Path, files: Mapping[str, int | str]) -> list[str]:
+        """Starts `init_main` in `directory`. Each of `files` shows a descriptor or a path."""
+        init = self.python_command(_INIT.name)
         if not self.bubblewrap:
             return [*init, str(directory)]
         if (program := shutil.which("bwrap")) is None:
@@ -79,15 +99,21 @@ class Confinement:
         words += "--proc", "/proc", "--remount-ro", "/proc", "--dev", "/dev"
         for scratch in ("/tmp", "/dev/shm"):
             words += "--size", str(self.memory_bytes), "--tmpfs", scratch
-        shown = [*map(str, (sys.base_prefix, sys.prefix, _INIT.parents[1], *self.readable))]
-        for link in _links_to(sys.executable):
-            words += "--symlink", os.path.realpath(link), link
-        for name in (*_SYSTEM.split(), *(f"etc/{each}" for each in _SETTINGS.split())):
-            words += "--ro-bind-try", f"/{name}", f"/{name}"
-        for path in dict.fromkeys([os.path.realpath(sys.base_prefix), *shown]):
+        shown = [*map(str, self.readable)]
+        if self.image:
+            words += images.mounts(str(self.image), files)
+        else:
+            python = os.path.realpath(sys.base_prefix), sys.base_prefix, sys.prefix
+            shown[:0] = *python, str(_INIT.parents[1])
+            for link in _links_to(sys.executable):
+                words += "--symlink", os.path.realpath(link), link
+            for name in (*_SYSTEM.split(), *(f"etc/{each}" for each in _SETTINGS.split())):
+                words += "--ro-bind-try", f"/{name}", f"/{name}"
+        for path in dict.fromkeys(shown):
             words += "--ro-bind", path, path
-        for path, descriptor in files.items():
-            words += "--perms", "0644", "--ro-bind-data", str(descriptor), path
+        for path, source in files.items():
+            how = ["--ro-bind"] if type(source) is str else ["--perms", "0644", "--ro-bind-data"]
+            words += *how, str(source), path
         words += "--bind", str(directory), _ROOT, "--chdir", "/"
         return [*words, "--remount-ro", "/dev", "--remount-ro", "/", *init, _ROOT]
 

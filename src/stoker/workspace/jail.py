@@ -19,6 +19,7 @@ from stoker.workflow.keeping import IF_FAILED, IfFailed
 from stoker.workflow.showing import show
 from stoker.workspace import network
 from stoker.workspace.confinement import WAYS_OUT, Confinement
+from stoker.workspace.firewall import Firewall
 
 STOP_S = 1.5
 """If a command is not over this long after it was stopped, the whole jail is killed. That must be
@@ -68,11 +69,14 @@ class Jail:
 
     def __init__(self, confinement: Confinement, directory: Path) -> None:
         self._confinement = confinement
-        self._needs_uplink = bool(confinement.network and confinement.bubblewrap)
+        is_open = confinement.network and confinement.bubblewrap
+        self._firewall = Firewall(confinement.hosts) if confinement.hosts else None
+        self._needs_uplink = bool(is_open or self._firewall)
         with ExitStack() as stack:
-            settings = network.settings() if self._needs_uplink else {}
+            settings = network.settings() if is_open else {}
             files = {path: _in_memory(data, stack) for path, data in settings.items()}
-            words = confinement.command_line(directory, files)
+            names = {"/etc/hosts": self._firewall.names_path} if self._firewall else {}
+            words = confinement.command_line(directory, {**files, **names})
             self._socket, theirs = socket.socketpair()
             end = stack.enter_context(theirs).fileno()
             self._process = subprocess.Popen(
@@ -91,7 +95,9 @@ class Jail:
         self._heard = bytearray()
         self._is_ready = False
         self._ended: JailOutcome | None = None
-        self.close = weakref.finalize(self, _end, self._process, self._socket, self._uplinks)
+        self.close = weakref.finalize(
+            self, _end, self._process, self._socket, self._uplinks, self._firewall
+        )
 
     @property
     def alive(self) -> bool:
@@ -101,6 +107,8 @@ class Jail:
     async def run(self, order: JailCommand, timeout_s: float) -> JailOutcome:
         """Cancelling it stops only this command."""
         await self.start()
+        if self._firewall and not order.words:
+            await self._firewall.refresh()
         self._ended, order.number = None, next(self._numbers)
         if order.in_shell:
             IF_FAILED.get(IfFailed()).endings.append(partial(self._end_programs, order.number))
@@ -140,6 +148,8 @@ class Jail:
         if (line := await self._line()) != b'""' or (line := self._seal()):
             said = line.decode(errors="replace").strip()
             raise ConfigError(f"commands cannot be confined ({said}). {WAYS_OUT}")
+        if self._firewall:
+            await self._firewall.raise_around(self._first_pid())
         if self._needs_uplink:
             self._uplinks.append(uplink := network.Uplink(self._first_pid()))
             IF_FAILED.get(IfFailed()).spared.add(uplink.process.pid)
@@ -210,12 +220,17 @@ def _in_memory(data: bytes, stack: ExitStack) -> int:
 
 
 def _end(
-    process: "subprocess.Popen[bytes]", link: socket.socket, uplinks: list[network.Uplink]
+    process: "subprocess.Popen[bytes]",
+    link: socket.socket,
+    uplinks: list[network.Uplink],
+    firewall: Firewall | None,
 ) -> None:
     """Its first process kills the others when the socket closes."""
     link.close()
     for uplink in uplinks:
         uplink.close()
+    if firewall:
+        firewall.close()
     with suppress(subprocess.TimeoutExpired):
         process.wait(0.2)
     process.kill()

@@ -1,4 +1,4 @@
-"""A confinement's way out to the network, for `network=True`.
+"""A confinement's way out to the network, for `network=True` and for `hosts`.
 
 The confinement keeps a network namespace of its own, and so its own loopback and ports.
 slirp4netns gives it an interface, and makes each of its connections anew from the machine. See
@@ -12,7 +12,8 @@ import re
 import shutil
 import socket
 import subprocess
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from stoker.errors import ConfigError
@@ -22,9 +23,9 @@ MACHINE = "host.stoker.internal"
 """The name by which commands reach the machine's own loopback."""
 _SUBNET = "198.51.100"
 """It is reserved for documentation. The default, 10.0.2.0/24, would hide real servers."""
-_GATEWAY, _RESOLVER = f"{_SUBNET}.2", f"{_SUBNET}.3"
+GATEWAY, _RESOLVER = f"{_SUBNET}.2", f"{_SUBNET}.3"
 _ADVICE = (
-    "`network=True` needs slirp4netns on each sandbox's machine, as from `apt install "
+    "`network` and `hosts` need slirp4netns on each sandbox's machine, as from `apt install "
     "slirp4netns`, and a /dev/net/tun that the node's user may open (docs/workspaces.md)"
 )
 
@@ -35,7 +36,7 @@ def settings() -> dict[str, bytes]:
     resolver = _read("/etc/resolv.conf") or b"nameserver 127.0.0.1\n"  # That is libc's default.
     return {
         "/etc/resolv.conf": re.sub(on_loopback, rb"\g<1>" + _RESOLVER.encode(), resolver),
-        "/etc/hosts": _read("/etc/hosts") + f"\n{_GATEWAY} {MACHINE}\n".encode(),
+        "/etc/hosts": _read("/etc/hosts") + f"\n{GATEWAY} {MACHINE}\n".encode(),
     }
 
 
@@ -45,6 +46,15 @@ def _read(path: str) -> bytes:
     return b""
 
 
+@contextmanager
+def namespaces_of(pid: int) -> Iterator[tuple[int, int]]:
+    """The descriptors of its network namespace, and of the user namespace that owns that."""
+    with ExitStack() as stack:
+        stack.callback(os.close, net := os.open(f"/proc/{pid}/ns/net", os.O_RDONLY))
+        stack.callback(os.close, owner := fcntl.ioctl(net, NS_GET_USERNS))
+        yield net, owner
+
+
 class Uplink:
     """One slirp4netns. It ends when it is closed, or when this process dies."""
 
@@ -52,8 +62,7 @@ class Uplink:
         if (program := shutil.which("slirp4netns")) is None:
             raise ConfigError(_ADVICE)
         with ExitStack() as stack:
-            stack.callback(os.close, net := os.open(f"/proc/{first_pid}/ns/net", os.O_RDONLY))
-            stack.callback(os.close, owner := fcntl.ioctl(net, NS_GET_USERNS))
+            net, owner = stack.enter_context(namespaces_of(first_pid))
             self._link, link = socket.socketpair()
             stack.enter_context(link)
             words = [program, "--configure", "--mtu=65520", f"--cidr={_SUBNET}.0/24"]

@@ -2,14 +2,12 @@
 
 import asyncio
 import os
-import sys
 from base64 import b64encode
 from collections.abc import Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cached_property
 from mimetypes import guess_type
-from pathlib import Path
 from typing import TYPE_CHECKING, Any, ClassVar, Self
 
 from stoker.errors import BadRequest, TooLarge
@@ -24,7 +22,6 @@ from stoker.workspace.jail import Jail, JailCommand, JailOutcome, Limit
 
 COMMAND_BYTES_MAX = 100_000
 """Linux takes no argument of over 128 KiB."""
-_FILES = sys.executable, "-IS", "-Xutf8", str(Path(__file__).with_name("files_main.py"))
 _EDIT_TURN: ContextVar[asyncio.Lock] = ContextVar("stoker.edit_turn")
 """An edit holds the workspace's turn, so its own read and write take this in place of that."""
 
@@ -139,7 +136,13 @@ class Workspace:
         most, size = (size, size + 1) if action == "read" else (TEXT_BYTES_MAX, size)
         order = JailCommand(path, False, stdin, most, shown=False)
         order.draft = f".stoker-{os.urandom(6).hex()}"
-        order.words = [*_FILES, action, path, str(size), order.draft]
+        order.words = [
+            *self.confinement.python_command("files_main.py", "-Xutf8"),
+            action,
+            path,
+            str(size),
+            order.draft,
+        ]
         outcome = await self._obey(order, None)
         data = outcome.data.encode("latin-1")
         if outcome.omitted:
