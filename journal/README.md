@@ -131,6 +131,9 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Rewriting a session at rest](sessions-at-rest.md)
 - [Sharing a layer's bytes through links](blob-links.md)
 - [Checkpoints, forks and rewinds](checkpoints.md)
+- [Checkpoints that sessions share](shared-checkpoints.md)
+- [A session's files from outside](files-from-outside.md)
+- [Fast forks](fast-forks.md)
 - [Files by reference](files-by-reference.md)
 - [History and large values in blobs](history-in-blobs.md)
 - [Thousands of blob reads at once](blob-crowds.md)
@@ -174,7 +177,9 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Hiding folders and not files](hidden-folders.md)
 - [Children share an object, and the ledger says whose turn it is](lending-objects.md)
 - [Keeping an object warm, and keeping what a failed call did](warm-objects.md)
+- [A failure commits with its work](a-failure-and-its-work.md)
 - [Durable directories](durable-directories.md)
+- [A workspace's hosts and its image](a-workspaces-hosts.md)
 - [One bubblewrap for each workspace, with a small first process inside](one-jail-for-each-workspace.md)
 
 ## Model servers

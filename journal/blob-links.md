@@ -28,4 +28,4 @@ The seeded trial of power cuts and spoiled disks now also hands layers from name
 
 ## What is left
 
-This is only the store's part. Tenants' quotas and backups still count and write each name, and a move sends each name's bytes. A member keeps a table of the bodies of all layers' blobs, which I estimate at 300 bytes a blob.
+[Sessions now use the links](shared-checkpoints.md), and quotas, backups and moves keep the sharing. A member keeps a table of the bodies of all layers' blobs, which I estimate at 300 bytes a blob.

@@ -67,13 +67,4 @@ My first benchmark reported wrong hashes. It had made `/tmp` readable, which the
 
 ## What is left
 
-In order:
-
-1. **Faster forks.** Unpacking in other processes could approach `cp`, which is four times faster. The target needs more: overlays, or idle copies of the base that are switched to a fork as a rewind does. A rewind restarts its object's process, and its time has not been broken down.
-2. **Other sessions.** `refusal_of` in `host/core/checkpoints.py` refuses their values. There the host should ask the owner for the blobs' names, [link them](blob-links.md), and commit the links before it sends the rewind. `still_needed` must then read links' names. A rehearsal has one session, whose id is always the same.
-3. **Names that move**, such as a session's "main", which a template or a client could name. `Kept` with a manifest already sets a name, and nothing proposes one yet.
-4. **Reading from outside.** Until then a failed session's checkpoints are kept, but nothing can read them.
-5. A checkpoint whose call is cancelled as it commits is kept though no agent has its value. It costs one of the session's 1,000. A client should be able to list and drop names.
-6. Each fork counts for all its blobs against `SESSION_BLOBS_MAX`, so a session can have about 60 forks of 1 GB at once.
-7. The seeded trials of the whole system have no directories. Checkpoints were tested under kills, compaction and sweeps, and not under power cuts, an emptied member, a restore or a move between cells. The check of custody reads names only from a log that is in the ledger, and with blobs in memory.
-8. The coding example does not fork yet.
+Later entries took up all that was left here: [other sessions and names that move](shared-checkpoints.md), [reading from outside](files-from-outside.md) and [fast forks](fast-forks.md). The first of those also replaced the waiting drop, as the rule that keeps a rewind safe, with the pins that lost above.

@@ -12,15 +12,7 @@ A command line with `mktemp` [is now seen](bugs/a-template-for-mktemp-was-not-re
 
 ## "Keep" work whose sandbox is lost before the save
 
-No design closes this for a cancel or a timeout. The host ends such a call without hearing from the sandbox, which may already be lost with the only copy.
-
-For a method that raises, the failure could carry the snapshot and the files, and commit with them. That was built, as `experiments/state/failures_carry_state.patch`. A failure that the agent had seen then outlived its sandbox, and the 61 other tests that were run with it passed. It was not kept, for these reasons:
-
-- The test of this bug still failed, since nothing commits between the attempts of a call. Each of those attempts also saved its files in vain.
-- With no room in the blob store, the agent never heard of the failure. The patch has that test. Dropping the state there would mend it, and bring the bug back there.
-- Controllers send failures again and again and count no room for them, since failures are small. A failure with a snapshot of 16 MiB would need all that is done for large results. This was found by reading.
-
-So it would have closed only the moment between a call's last failure and its save, at the price of a change to the protocol.
+No design closes this for a cancel. The host ends such a call without hearing from the sandbox, which may already be lost with the only copy. A call that raises or times out now [commits its work with its failure](a-failure-and-its-work.md).
 
 ## An import that runs again
 

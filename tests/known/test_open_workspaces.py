@@ -3,10 +3,12 @@
 
 import pytest
 
+from stoker.sandbox.directories import Directories
 from stoker.workspace.directory import DurableDirectory, NoRoom
+from tests.host import test_unsaved_state
 from tests.host.rig import simulated, turn
 from tests.host.test_background_work import drain, holder, work_in_the_background
-from tests.host.test_directories import begin
+from tests.host.test_directories import begin, crash_sandboxes
 from tests.workspace.test_commands import workspace  # noqa: F401
 
 
@@ -61,3 +63,14 @@ async def test_background_work_outlasts_a_stop_while_the_ledger_is_down(c):
     with c.faulty("kill", "ledger", [], 3):
         await c.stop(node)
     assert await turn(session, "b") == ["a+b", 1]
+
+
+@known("a host ends a cancelled call without hearing from its sandbox")
+@simulated(shards=1)
+async def test_a_cancelled_calls_work_outlives_its_sandbox(c, monkeypatch):
+    session, begin_job = await test_unsaved_state.begin(c), Directories.begin
+    with monkeypatch.context() as patch:
+        patch.setattr(Directories, "begin", lambda it, job: job.only_saves or begin_job(it, job))
+        await turn(session, "cancel")
+    await crash_sandboxes(c)
+    assert await turn(session, "last") == ["cancel", "last"]

@@ -1,0 +1,31 @@
+# A session's files from outside
+
+## The problem
+
+Only an agent could see a workspace's files. To show a diff, an app had to wake the session, restore its directory and put the text in its journal. A parked or failed session's files could not be read at all.
+
+## What was built
+
+**The session's owner reads the blobs itself.** It decodes the manifests of the name's layers, finds the path, and fetches only the packs that hold it. No sandbox and no agent takes part, and nothing is written.
+
+**A sleeping session's row lists its names.** So a read does not load the history. The row already listed the blobs, for sweeps and quotas.
+
+**An upload is a checkpoint of one file.** Each part of 8 MiB becomes a layer, and one `Kept` record sets the name after the blobs are durable. So uploads needed no new rules for custody, backups or moves, and an agent can fork one. [Files by reference](files-by-reference.md) are built on that.
+
+**A change has a request id**, and the session remembers the last 1,000. Otherwise a late copy of an upload could bring back a name that had since been dropped.
+
+| Option that lost | Why not |
+|---|---|
+| Ask a sandbox | It needs a restore of the whole directory, and fails when sandboxes are down |
+| Let clients read blobs | They would need the ledger's credentials, and the formats would become an interface |
+| A table of uploads beside the checkpoints | A second kind of holder, with its own rules for every fault |
+
+## Measured
+
+Not yet measured at full size.
+
+## What is left
+
+1. A host decodes a manifest in one piece on its loop. The stall that a directory of 500,000 paths would cause has not been measured.
+2. A folder cannot be downloaded as one archive.
+3. An upload that is cut short leaves its first parts under a random name.
