@@ -149,7 +149,8 @@ class ClusterConfig(_Table, kw_only=True):
     """The tick on which busy hosts commit. A longer one saves CPU, and adds to each step."""
     stream_unwatched: bool = True
     """Calls are streamed while nobody watches, so that a viewer who comes later sees them from
-    their start. Turn it off to spare the engines and model nodes in a fleet that has no viewers."""
+    their start. A large fleet stops that if it has no viewers. Turn it off if yours has only the
+    odd one, to spare its engines and model nodes."""
     frame_log: bool = False
     """Hosts write steps' records to the members' disks, and only a tip to etcd, whose file then
     stays small enough for a member to return under load. It is off because it adds 1 to 3 ms to a

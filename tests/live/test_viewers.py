@@ -96,6 +96,36 @@ async def test_a_session_that_expects_a_viewer_is_streamed_for_as_long_as_it_wor
     assert viewer.texts["0.1.1"].startswith("m0-1-0 ") and len(c.requests) == 2
 
 
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_busy_cell_streams_from_its_first_viewer_on_until_it_has_long_had_none(
+    hosts, monkeypatch
+):
+    monkeypatch.setattr(live, "FEW_STEPS", 0)
+    monkeypatch.setattr(live, "VIEWED_S", 100)
+
+    @simulated(hosts=hosts)
+    async def play(c):
+        async def streamed():
+            c.requests.clear()
+            for tenant in "abcdef":
+                session = await c.user.open("team", {"counts": [[1]]}, tenant=tenant)
+                await session.send(True)
+                await session.next_event()
+            return {completion.on_text is not None for _, completion in c.requests}
+
+        assert await streamed() == {False}
+        viewer = Viewer(await c.user.open("team", {"counts": []}))
+        await asyncio.sleep(1)
+        viewer.task.cancel()
+        assert await streamed() == {True}
+        await crash_hosts(c)
+        assert await streamed() == {True}
+        await asyncio.sleep(100)
+        assert await streamed() == {False}
+
+    play()
+
+
 @simulated(hosts=1)
 async def test_a_session_that_nobody_watches_leaves_no_text_on_its_host(c):
     session = await c.user.open("team", {"counts": [[5, 5]]})

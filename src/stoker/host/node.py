@@ -442,6 +442,7 @@ class Host:
                 shard.interrupt()
             late_s = now - slept_s - period_s
             self._peers.on_tick(late_s)
+            self._peers.viewed_at = rt.live.note_viewer(self._peers.viewed_at)
             is_replaying = self._owned_shards.takeovers.busy or self._follower.busy
             if not is_replaying:  # A replay takes all that is spare.
                 self._admission.concurrency.on_tick(late_s, rt.executor.is_behind(), now)

@@ -107,7 +107,7 @@ class ProcessLayout:
 
     def settings(self, job: RunRequest) -> dict[str, Any]:
         """Fields of the cluster's configuration."""
-        chosen, streams = job.scenario.cluster, job.scenario.cluster.stream_unwatched
+        chosen = job.scenario.cluster
         shards = SHARDS_MAX if chosen.ledgers and not job.sim else shards_for(self.hosts)
         grace_s = LEASE_GRACE_S if chosen.lease_grace_s is None else chosen.lease_grace_s
         return {
@@ -117,7 +117,7 @@ class ProcessLayout:
             "shards": chosen.shards or shards,
             "lease_grace_s": grace_s,
             "frame_log": chosen.frame_log,
-            "stream_unwatched": bool(job.scenario.load.watched) if streams is None else streams,
+            "stream_unwatched": chosen.stream_unwatched,
         } | ({"commit_every_ms": chosen.commit_every_ms} if chosen.commit_every_ms else {})
 
     def instances(self, job: RunRequest, urls: Sequence[str]) -> list[list[InstanceConfig]]:

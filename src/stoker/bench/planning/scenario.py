@@ -307,8 +307,7 @@ class Cluster(_ScenarioTable, kw_only=True):
     generators: Count | None = None
     commit_every_ms: Annotated[float, Meta(gt=0, le=100)] | None = None
     frame_log: bool = False
-    stream_unwatched: bool | None = None
-    """Left out, it is off in a scenario that has no viewers, as its operator would set it."""
+    stream_unwatched: bool = True
     lease_grace_s: Annotated[float, Meta(ge=0, le=600)] | None = None
     """Left out, it is what `stoker init` writes."""
     policy_options: dict[str, float] = {}

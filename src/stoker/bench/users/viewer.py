@@ -31,11 +31,14 @@ class Viewer:
         self._step = step
         self.labels = {agent_label(index): index for index in agents}
         self._replies: dict[str, _Reply] = {}
+        self._paths = {"0": agent_label(0)}
+        """The label of each agent, by its path."""
 
     def show(self, piece: Provisional) -> None:
         reply = self._replies.get(piece.future)
-        # A piece from a journal has only its agent's label, and the planner's is its calls' own.
-        label = piece.label or agent_label(0)
+        # A piece that a new owner took from a journal may lack its label.
+        agent = piece.future.rpartition(".")[0]
+        label = self._paths[agent] = piece.label or self._paths.get(agent, "")
         if piece.tool or label not in self.labels:
             return
         if reply is None or not piece.offset:

@@ -75,6 +75,8 @@ class Heartbeat(Struct, array_like=True):
     offered: tuple[int, ...] = ()
     """Those of them that their owners are about to let go of, for it."""
     gauge: Gauge | None = None
+    viewed_at: float = 0.0
+    """When the cell last had a viewer of live text, as far as it knows."""
 
 
 @dataclass(slots=True)
@@ -154,10 +156,10 @@ class HeartbeatMonitor:
                 look_s = min(look_s, now + LOOK_S, quiet_s)
         return look_s
 
-    async def last_adoption(self) -> Adoption:
-        """Read the adoption in the last heartbeat of this node's earlier process."""
+    async def last_heartbeat(self) -> Heartbeat | None:
+        """Read that of this node's earlier process."""
         (found,) = (await self._ledger.txn([], [], [Range.key(self._key)])).reads
-        return stored.decode(found[0][1], Heartbeat).adopted if found else Adoption()
+        return stored.decode(found[0][1], Heartbeat) if found else None
 
     async def send(self, heartbeat: Heartbeat, reads: list[Range]) -> list[Items]:
         """Write the heartbeat, and read the other hosts' with `reads`. Raises

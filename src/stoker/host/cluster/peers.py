@@ -51,6 +51,8 @@ class Peers:
         """Most of them are out of this one's reach, so their clients cannot get at its shards."""
         self.has_surplus = False
         """It owns more than its share of the shards."""
+        self.viewed_at = 0.0
+        """When the cell last had a viewer. Heartbeats spread this, and keep it through restarts."""
         self.standby: Callable[[], tuple[tuple[int, ...], tuple[int, ...]]] = lambda: ((), ())
         """Gives its heartbeat's `standby` and `offered`."""
         self.prepared: Callable[[], bool] = lambda: True
@@ -137,9 +139,9 @@ class Peers:
     async def send_heartbeat(self, read: Range) -> Items:
         """Send a heartbeat, with a read of the caller's. Raises `LedgerUnavailable`."""
         monitor = self.monitor
-        if not monitor.count:
-            earlier = await monitor.last_adoption()
-            self._adopted = max(self._adopted, earlier)
+        if not monitor.count and (earlier := await monitor.last_heartbeat()):
+            self._adopted = max(self._adopted, earlier.adopted)
+            self.viewed_at = max(self.viewed_at, earlier.viewed_at)
         asked_s, reads = self._now(), [read, Range.prefix(CLOCKS), Range.key(VERSION)]
         try:
             found, clocks, membership = await monitor.send(self._describe(), reads)
@@ -148,6 +150,7 @@ class Peers:
         for _, version in membership:
             self._membership.on_version(version)
         watches = monitor.watches.values()
+        self.viewed_at = max([self.viewed_at, *(each.heartbeat.viewed_at for each in watches)])
         self._adopted = adoption.review(self._adopted, self._versions, watches, self._now())
         self._observe_clocks(clocks, asked_s)
         return found
@@ -176,6 +179,7 @@ class Peers:
         heartbeat.weight, heartbeat.lag_s = self._asks_for(), self._weight.lag_s
         heartbeat.gauge = self._budget.gauge
         heartbeat.standby, heartbeat.offered = self.standby()
+        heartbeat.viewed_at = self.viewed_at
         return heartbeat
 
     def _warn(self, topic: str, text: str) -> None:

@@ -25,6 +25,11 @@ from stoker.protocol.steps import Follow, Tokens
 EVERY_AGENT = ""
 LINGER_S = 5.0
 """A viewer's choice outlasts its request by this long, which covers the time until its next."""
+VIEWED_S = 30 * 86_400.0
+"""A cell streams every call for this long after its last viewer."""
+FEW_STEPS = 500
+"""So does any host that has at most this many steps under way, since it has CPU to spare. That
+leaves out only large fleets that nobody watches. See journal/cheap-tokens.md."""
 ASK_AGAIN_S = 0.2
 _STIRRED = TextStirred()
 
@@ -81,7 +86,8 @@ class LiveTexts:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self._state = state
         self._outbox = outbox
-        self._streams_all = state.config.stream_unwatched
+        self._streams_unwatched = state.config.stream_unwatched
+        self._viewed_at = 0.0
         self.audiences: dict[str, Audience] = {}
         """By their sessions' uids."""
         self.stirred: dict[Audience, None] = {}
@@ -113,6 +119,11 @@ class LiveTexts:
             self._keep(audience, None)
         return is_new
 
+    def note_viewer(self, at: float) -> float:
+        """The cell had a viewer at this wall time. Returns the latest such time."""
+        self._viewed_at = max(self._viewed_at, at)
+        return self._viewed_at
+
     def follow_steps(self, session: SessionState) -> None:
         for step in _steps_of(session):
             if step.phase is SENT:
@@ -129,7 +140,10 @@ class LiveTexts:
         if self.audiences and (call := self._call(step)):
             self._asked_s.pop(call, None)
             return True, True
-        return (self._streams_all or session.was_watched) and not session.is_gateway, False
+        state = self._state
+        is_due = len(state.steps) <= FEW_STEPS or state.wall < self._viewed_at + VIEWED_S
+        streams = session.was_watched or (is_due and self._streams_unwatched)
+        return streams and not session.is_gateway, False
 
     def follow(self, step: StepState) -> None:
         """Ask for the text of a step that is under way, if it is watched and has not been."""

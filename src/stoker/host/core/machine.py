@@ -324,6 +324,8 @@ class HostCore:
     def _on_watch(self, event: ev.Watch) -> None:
         if event.session:
             event.session.was_watched = True
+        if event.change >= 0 and not (event.session and event.session.is_gateway):
+            self.live.note_viewer(self.state.wall)
         if self.live.on_viewer(event.uid, event.agents, event.change) and event.session:
             self.live.follow_steps(event.session)
 
