@@ -1,8 +1,8 @@
 """A frame's bytes, which are the same on the network and on every member's disk.
 
-They are a head, a label and the pieces. The head has the frame's size and the label's size and
-checksum. The label names the frame, and gives each piece's shard and size. Each piece has a
-checksum of its own, so that an heir's pieces are read and checked without the rest.
+They are a head, a label and the pieces. The head has the frame's size, the label's size, and a
+checksum of the rest. The label names the frame, and gives each piece's shard and size. Each piece
+also has a checksum of its own, so that an heir's pieces are read and checked without the others.
 """
 
 import struct
@@ -67,37 +67,26 @@ def encode(frame: Frame) -> bytes:
         sizes.append(_CHECKSUM.size + len(body))
     shards = [piece.shard for piece in frame.pieces]
     label = stored.encode(Label(frame.log, frame.birth, frame.number, shards, sizes))
-    head = _HEAD.pack(_HEAD.size + len(label) + sum(sizes), len(label), xxh3_64_intdigest(label))
-    return b"".join([head, label, *parts])
+    rest = b"".join([label, *parts])
+    return (
+        _HEAD.pack(_HEAD.size + len(rest), len(label), xxh3_64_intdigest(rest, len(label))) + rest
+    )
 
 
 def label_of(data: bytes | memoryview) -> Label | None:
     """None if any part of the frame is torn or damaged."""
-    if len(data) < _HEAD.size:
+    if len(data) <= _HEAD.size:
         return None
     view, (size, label_size, checksum) = memoryview(data), _HEAD.unpack_from(data)
-    at = _HEAD.size + label_size
-    if size != len(data) or not label_size or xxh3_64_intdigest(view[_HEAD.size : at]) != checksum:
+    if size != len(data) or xxh3_64_intdigest(view[_HEAD.size :], label_size) != checksum:
         return None
-    label = stored.decode(bytes(view[_HEAD.size : at]), Label)
-    if at + sum(label.sizes) != size or len(label.sizes) != len(label.shards):
-        return None
-    seed = _seed(label.log, label.number)
-    for piece_size in label.sizes:
-        if not _is_whole(view[at : (at := at + piece_size)], seed):
-            return None
-    return label
-
-
-def _is_whole(piece: memoryview, seed: int) -> bool:
-    if len(piece) < _CHECKSUM.size + _PIECE_HEAD.size:
-        return False
-    return _CHECKSUM.unpack_from(piece) == (xxh3_64_intdigest(piece[_CHECKSUM.size :], seed),)
+    return stored.decode(bytes(view[_HEAD.size : _HEAD.size + label_size]), Label)
 
 
 def decode_piece(data: bytes, log: str, number: int) -> ShardPiece | None:
     """None unless it is a whole piece of that frame."""
-    if not _is_whole(memoryview(data), _seed(log, number)):
+    checksum = xxh3_64_intdigest(memoryview(data)[_CHECKSUM.size :], _seed(log, number))
+    if not data.startswith(_CHECKSUM.pack(checksum)):
         return None
     shard, seq = _PIECE_HEAD.unpack_from(data, _CHECKSUM.size)
     return ShardPiece(shard, seq, data[_CHECKSUM.size + _PIECE_HEAD.size :])
