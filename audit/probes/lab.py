@@ -20,7 +20,7 @@ from audit.processes import environment
 class Lab:
     def __init__(self, plan, wire, machine):
         self.plan, self.wire, self.machine = plan, wire, machine
-        self.held = []
+        self.held, self.last_output = [], ""
         self._entries, self._read_bytes = [], 0
         self._numbers = itertools.count()
 
@@ -186,4 +186,5 @@ class Lab:
             env=environment(source),
         )
         output, _ = await process.communicate()
-        return process.returncode, output.decode()
+        self.last_output = output.decode()
+        return process.returncode, self.last_output

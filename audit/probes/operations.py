@@ -195,14 +195,13 @@ async def backup_and_restore(lab):
     code, _ = await lab.command("restore", plan.config, file)
     lab.expect("a restore over a live ledger is refused", code, 1)
     lab.expect("  and harms nothing", await lab.send(later, "hello"), 200)
-    async with emptied(lab):
+    async with emptied(lab, enable=False):
         whole = file.read_bytes()
         file.write_bytes(whole[: len(whole) * 2 // 3])
         lab.expect("a torn backup", (await lab.command("restore", plan.config, file))[0], 1)
         file.write_bytes(whole)
         code, said = await lab.command("restore", plan.config, file)
         lab.expect("a restore", code, 0)
-    # The hosts lost their notes of revoked tokens with their disks.
     lab.expect("its tokens are disabled", await lab.send(later, "hello"), 401)
     prefix = ["env", "STOKER_TOKEN=" + re.findall(r"stk_[\w-]+", said)[0]]
     code, _ = await lab.command("tenant", "enable", "--all", "--config", plan.config, prefix=prefix)
@@ -214,8 +213,12 @@ async def backup_and_restore(lab):
 
 
 @contextlib.asynccontextmanager
-async def emptied(lab):
-    """Only the members run, on empty disks. From then on every node runs this release."""
+async def emptied(lab, *, enable=True):
+    """Only the members run, on empty disks. From then on every node runs this release.
+
+    The hosts lose their notes of revoked tokens, so after a restore an operator must enable them.
+    """
+    lab.last_output = ""
     async with lab.machine.down(lab.nodes("host", "global", "sandbox", "models")):
         async with lab.machine.down(lab.nodes("ledger")):
             for node in lab.machine.nodes.values():
@@ -223,6 +226,10 @@ async def emptied(lab):
                 await node.spoil_disk("empty")
         await lab.members_running()
         yield
+    for token in re.findall(r"stk_[\w-]+", lab.last_output)[:1] if enable else ():
+        await lab.wire.ready()
+        reply = await lab.call("POST", "/v1/tokens/enable", tenant=token)
+        assert reply.status == 200, reply
 
 
 async def carries_on(lab, crowd, id, known):
