@@ -45,6 +45,18 @@ async def test_a_large_file_goes_up_in_parts_and_comes_down_whole_or_in_spans(se
             assert response.headers["Content-Disposition"].startswith("attachment")
 
 
+async def test_a_download_goes_through_a_link_and_into_a_pipe(session, tmp_path):
+    await session.upload(b"hi", path="a", name="n")
+    os.mkfifo(pipe := tmp_path / "pipe")
+    (link := tmp_path / "link").symlink_to("real")
+    (neighbour := tmp_path / "real.partial").write_text("mine")
+    with open(os.open(pipe, os.O_RDWR | os.O_NONBLOCK), "rb", 0) as reader:  # noqa: ASYNC230
+        for to in pipe, link:
+            await session.files("n").download("a", to)
+        assert reader.read(9) == link.read_bytes() == b"hi"
+    assert pipe.is_fifo() and link.is_symlink() and neighbour.read_text() == "mine"
+
+
 async def test_a_file_that_changes_under_a_download_ends_it_short(session, http):
     await session.upload(LARGE * 2, path="a", name="large")
     async with http.get(CONTENT, params={"path": "a"}) as response:

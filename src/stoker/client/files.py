@@ -6,8 +6,10 @@ import asyncio
 import io
 import mimetypes
 import os
-from collections.abc import AsyncGenerator, Sequence
-from contextlib import suppress
+import shutil
+import tempfile
+from collections.abc import AsyncGenerator, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Protocol, TypeVar
 
@@ -81,8 +83,8 @@ class AsyncFiles:
         return data.getvalue()
 
     async def download(self, path: str, to: str | os.PathLike[str]) -> None:
-        """As `read`, into a local file, which is replaced only once all of it has come."""
-        with durable_file(Path(to)) as file:
+        """As `read`, into a local file or pipe, which is changed only once all of it has come."""
+        with _saved_to(Path(to)) as file:
             await self._copy(path, file)
 
     async def drop(self) -> None:
@@ -166,3 +168,17 @@ async def _write_parts(session: Handle, name: str, path: str, data: bytes, rest:
             break
         data = rest.read(UPLOAD_PART_BYTES)
     return offset
+
+
+@contextmanager
+def _saved_to(path: Path) -> Iterator[BinaryIO]:
+    if path.exists() and not path.is_file():
+        with tempfile.TemporaryFile() as spool:
+            yield spool
+            spool.seek(0)
+            with path.open("wb") as stream:
+                shutil.copyfileobj(spool, stream)
+    else:
+        path = Path(os.path.realpath(path))
+        with durable_file(path, path.with_name(f".stoker-{os.urandom(6).hex()}")) as file:
+            yield file
