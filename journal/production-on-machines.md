@@ -6,3 +6,129 @@ One machine of 32 cores [holds 0.22 of `production`](where-the-time-goes.md), an
 
 1. Is the whole `production` valid, with its 40,000 sessions all watched? What are its p99 slowdown and its time to the first token, where does its time go, and how many times the cores of `peak` does it take? It needs about 50 cores for Stoker and 35 for the stand-ins and viewers, in processes that must each stay well under one core.
 2. At a full cell's load, does the log in frames hold with a real network and a disk for each member? What happens when a follower is starved, the leader is away, a disk is slow, a member loses power, and one is replaced by an empty one? How do keys do on the same machines?
+
+**The whole `production` ran valid, on 71 cores of Stoker's, but its p99 slowdown was 3.35.** Once the caches were full, the gate held a few turns for many minutes. Every answer was right, and three replies were left wrong on their viewers' screens. **Frames held through every fault of a member,** with short steps of at most 2.2 where keys reached 4.0, and cost nothing at the median.
+
+Each run was made once. The reports are in `benchmarks/results/production-on-machines.jsonl`.
+
+## The machines
+
+They were VMs of 8 AMD EPYC cores of family 26 and 32 GiB, with Python 3.11 and etcd 3.5.16. Their network is tunnelled, with a least round trip of 2 ms, and the tunnel took 0.5 to 1.5 of a VM's own cores. A small Python loop took 33 to 83 ms, depending on the VM and the moment. Other tenants took 4 to 5% of all cores, and at times half of one VM's.
+
+**I picked the machines for `production`.** Of 45, I dropped nine that were losing one to five cores. That flatters the tail. It helped less than I hoped, since others were starved a few minutes later. The machines for the log were not picked.
+
+## The whole `production`
+
+```sh
+stoker remote-bench plan production --seed 7003 --ledger THREE --hosts SIXTEEN --machines TWELVE --load FIVE --out plan \
+    --set cluster.hosts=48 --set cluster.model_nodes=36 --set cluster.sandbox_nodes=10 --set cluster.generators=30 \
+    --set run.warmup_s=420 --set run.measure_s=480 --set run.drain_s=600 --set run.unfinished_share=0.003 \
+    --set 'load.bursts=[{at_s=560,for_s=80,factor=1.2}]'
+```
+
+The window and its burst are about a quarter of the scenario's own.
+
+### It took three tries
+
+I stopped the first two once their text was late. Their figures are from one session in 16, at 750,000 to 790,000 tokens a second.
+
+| Commit | Hosts; their VMs | Token lag p50, p99, ms | Overhead p50, p99, ms | What was wrong |
+|---|---|---|---|---|
+| `26fc9de8` | 48; 12 | 147, 799 | 78, 623 | The harness took 0.6 core on each VM of hosts. One of those VMs, and a ledger member's, lost half their cores |
+| `23970988` | 48; 16 | 107, 487 | 53, 463 | Text crossed every link between a model node and a host, and between two hosts, on every tick |
+| `907b5d5c` | 48; 16 | **63, 233** | 62, 386 | Valid. A model node now sends each host one batch of text in 60 ms |
+
+The first try showed [the starved member](starved-member.md) with no fault injected. After seven minutes it was 260,000 entries behind, in 9.7 GB, and every member's file was growing by 0.5 GB a minute.
+
+### How long it took, beside the limit
+
+This is `907b5d5c`, with the log in keys and the default policy. Of the 17,635 measured turns, 1,506 had not ended after the drain, and count with their time so far. So **the slowdowns are lower bounds.**
+
+| Phase | The limit, and how it is counted | Half | 90% | The last | Long tail | Why the last were last |
+|---|---|---|---|---|---|---|
+| Opening 40,000 sessions | 6 s, at 7,000 keys a second | 10 s | 18 s | 22 s | 4 s | Waiting for others. The users' machines were 79% busy, nearly half of it in TLS handshakes |
+| Giving them histories | 35 s: 280 million tokens over 400 prefill lanes | 34 s | 64 s | 76 s | 12 s | Waiting for others, since the harness plays four for each server at once |
+| A turn: its planner has the request | About 10 ms, for one commit | 0.32 s | 0.58 s | 871 s | 870 s | New sessions were refused. At p99 it took 164 s |
+| Its first token is shown | 0.07 s if its chat is cached, and about 0.5 s if not | 1.3 s | 2.3 s | 871 s | 868 s | Held at the gate. At p99 it took **321 s** |
+| Its answer, over its floor | 1, which is 399 s at the median | 1.030 | 1.065 | 6.6 | | The same. 7.5% of the turns were over 1.2, and p99 was **3.35** |
+
+| Single requests | The limit | Typical | Slowest 1% |
+|---|---|---|---|
+| A token, from its making to its viewer | 3 ms, for three hops | 63 ms | 233 ms |
+| A step reaches its server | 1 ms | 15 ms | 167 ms |
+| It waits in Stoker's queues | 0 | 0 | 1,369 ms |
+| It waits in the engine's | 0 | 0 | 866 ms |
+| Its result reaches its agent | 6 ms: one hop, two round trips and a sync | 42 ms | 287 ms |
+| A short step, over its service | 1 | 1.15 | **3.42** |
+
+Of all steps' time, 92.3% was warm service, 4.3% the gate and Stoker's queues, 1.5% dispatch, 0.9% the engines' queues and 0.8% commits. The slowest 1% of short steps lost 79% of their time in Stoker's queues.
+
+**The tail is the policy's, and not the machines'.** For the first 450 s, the first token took 1.1 s at the median and 2.4 s at p99. Then the caches were full, and the gate's limit fell from 47,000 agents to 29,000. It stayed there until the end, 14 minutes after the burst. Each host held about 45 agents, and new sessions were refused 132,000 times. Meanwhile the prefill lanes were 70% busy, with work that needed 37% of them. There were 2.8 million warmings for 8.5 million steps. No shorter run had lasted until the caches filled.
+
+### Where the machines' time went
+
+The shares are of all a group's cores, from the kernel's counters. Computing includes the tunnel, which was a third of it on the VMs of hosts.
+
+| Phase | VMs | Computing | Sent and received, MB/s each | Waiting for disk | Stolen | Idle, and waiting for |
+|---|---|---|---|---|---|---|
+| Opening | Ledger | 22% | 5, 3 | 2% | 5% | 70%: requests |
+| | Hosts | 47% | 2, 3 | 0% | 3% | 50%: nothing, since each host's one thread was 79% busy |
+| | Users | 79% | 2, 3 | 0% | 4% | 17%: likewise |
+| Histories | Ledger | 33% | 11, 16 | 3% | 5% | 58%: requests |
+| | Hosts | 39% | 7, 4 | 0% | 4% | 57%: prefill |
+| | Instances | 29% | 5, 7 | 0% | 3% | 69%: prefill |
+| The window | Ledger | 29% | 9, 14 | 3% | 4% | 64%: requests |
+| | Hosts | 50% | 11, 8 | 0% | 5% | 43%: tokens. Each host's thread was about 72% busy |
+| | Instances | 63% | 7, 6 | 0% | 4% | 33%: the engines' next steps |
+| | Users | 61% | 2, 10 | 0% | 5% | 32%: text |
+
+The late tokens were mostly those of starved VMs. The one with stand-ins that lost 18% of its cores had a p99 of 428 ms, and the other eleven had 157 to 223.
+
+
+
+### Three replies were left wrong
+
+They were among about four million. Each ended within a second of a move of its shard, which a starved host had given away. In two, the heir was the first to deliver the reply. In the third, the old host delivered it 30 ms after it ended, and then let the shard go. Each viewer had every timed mark of its reply, so I infer that it missed only the end. Hosts gave away 6,400 shards in that run.
+
+## The log in frames
+
+The load is 14,000 sessions that think for 300 s, unwatched, with 16 bytes a token. That gives the log a full cell's traffic after three minutes: 5,500 to 6,900 steps and 7,000 to 8,000 records a second. It is `real-size` with no `planner_steps`, and the fleet of `production-real-size`. There were three members, 24 hosts on six VMs, and four VMs of instances, with TLS. Members had 32 GiB, so none ran short of memory. etcd and the frames were on a disk that loses unsynced writes at a power cut, and the blobs were on another, which keeps them.
+
+| | Keys, `907b5d5c` | Frames, `791b57fe` | Frames, `fa25e2ab` | Target |
+|---|---|---|---|---|
+| Valid; turns that ended; wrong; violations | yes; 10,375; 0; 0 | yes; 14,380; 0; 0 | yes; 9,285; 0; 0 | |
+| etcd's file, before any fault and at the end | 1.2 and 3.3 GB | 0.04 and 0.05 GB | 0.04 and 0.05 GB | 0.15 GB |
+| Time in passes of compaction | 69 to 94% | 17% | 19% | 20% |
+| Overhead before any fault, p50 and p99, ms | 33, 126 | 36, 138 | 33, 174 | no worse, and a third less: **missed** at p99 |
+| Overhead over the whole window | 43, 465 | 38, 171 | 38, 186 | |
+| Short steps before any fault, and over the whole window | 1.71, 2.37 | 1.75, 1.82 | 1.77, 1.86 | |
+| Slowdown p99 | 1.064 | 1.025 | 1.023 | |
+| Cores of the ledger, and of the hosts | 4.9, 13.0 | 4.3, 13.5 | 4.2, 15.5 | |
+
+The figures before any fault are from one session in 16. Their p99 moved between 83 and 210 ms from one half minute to the next, so these machines cannot show a third. The runs had no drain, so their slowdowns lack the longest turns.
+
+Each fault has its short steps, from its start until 30 s after its end, and then the seconds from its end until the member was **sound**. That means that it votes, is level, and has its blobs and frames.
+
+| Fault | Keys | Frames, `791b57fe` | Frames, `fa25e2ab` | Target |
+|---|---|---|---|---|
+| A follower has a tenth of its CPU for 60 s | 1.84; 86 s | 1.83; votes in 17 s | 1.83; 19 s | 2.5 |
+| The leader is silent and without power for 40 s | **4.04; 71 s** | 1.85; votes in 5 s | 1.88; **18 s** | 2.5; 15 s: **missed** |
+| The leader's disk has 200 operations a second for 70 s | 2.41; 23 s | 1.95; 20 s | 1.80; 26 s | 2.5 |
+| A follower loses power, and starts again at once | not run | 1.67; 23 s | 1.70; 8 s | |
+| A member returns empty | 2.47; 35 s for 4.4 GB of blobs | 1.98; 71 s for about 6 GB | 2.21; **22 s** for about 4 GB | 2.5; twice the disk's limit |
+
+- **Keys did not collapse here,** as they had [with less memory and slower machines](starved-member.md). But the starved follower held compaction up, and every file grew to 3.3 GB for good. When the leader then left, the lead moved twice, results waited for seconds, and a sandbox node lost its lease, so 2,457 steps ran again. With frames none did.
+- **The empty member is within twice the limit.** It copied at about 180 MB/s while it also took the live writes, and such a disk has taken 260 to 300.
+- **A starved follower still cannot keep level with frames.** It falls 100,000 entries behind and copies the ledger, which is quick. In the later commit, hosts slow their tips for it. That cost 12 ms at the median meanwhile, and did not spare it the copy.
+- **A member that was away or slow keeps deleted blobs.** It held 5.3 to 6.3 GB where the leader held 4.0 to 4.4.
+- The first run of frames found three faults that the second no longer has. A restarted member copied 13,000 blobs that it did not need. A member with a slow disk grew to 3.7 GB. And one process limited the copy of blobs to 84 MB/s.
+
+## What the harness needed
+
+| Problem | Change |
+|---|---|
+| The vLLM adapter probes its servers as it starts, and the driver took those records for an earlier run's | It ignores them |
+| Each VM of hosts had 265 agent workers and 860 files of records. Reading a block of each for each checker took 0.5 to 0.7 core | It reads 16 rows first. That and the meter now take 0.16 core |
+| The last reading had 120 s, whatever its size | It goes on while sessions answer. 40,000 took 41 s |
+| The meter took no sample while it scanned the workers | It does both at once |
+| Late generators | Nothing but more of them. With 30, each had 1,300 sessions and 0.6 core, and the latest was 60 ms late at p99 |
