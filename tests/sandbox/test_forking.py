@@ -116,6 +116,7 @@ async def test_each_worker_makes_for_itself_what_cannot_be_shared(hazard, tmp_pa
         ("import random; R = random.Random(7)", "R.random()", 6),
         ("import numpy.random", "numpy.random.random()", WORKERS),
         ("import numpy; R = numpy.random.default_rng()", "R.random()", WORKERS),
+        ("import gc, numpy; R = numpy.random.default_rng(); gc.freeze()", "R.random()", WORKERS),
         ("import numpy; R = numpy.random.default_rng(7)", "R.random()", 6),
         ("import numpy; numpy.random.seed(7)", "numpy.random.random()", 6),
     ],
