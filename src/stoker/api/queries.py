@@ -52,6 +52,7 @@ class OfSession(Scoped):
 
 class OfGeneration(Scoped):
     opening: Annotated[bool, Meta(description="If there is no session, make one for it.")] = False
+    waking: Annotated[bool, Meta(description="A message follows, so begin to wake it.")] = False
 
 
 class Writing(OfSession):

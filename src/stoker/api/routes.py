@@ -242,7 +242,7 @@ async def get_generation(request: web.Request, query: queries.OfGeneration) -> w
     session, tenant = _session(request, query)
     tenant = tenant or (request[CALLER].tenant if query.opening else None)
     question = requests.ReadGeneration(
-        session, tenant, query.opening, caller=request[CALLER].tenant
+        session, tenant, query.opening, waking=query.waking, caller=request[CALLER].tenant
     )
     return await _answer(request, question)
 

@@ -551,8 +551,8 @@ class AsyncSession:
         its last restart instead, and the message that began the turn is dropped."""
         return await self._change(requests.Resume(self.id, self.tenant, abandon_turn=abandon_turn))
 
-    async def _read_generation(self, opening: bool = False) -> str:
-        request = requests.ReadGeneration(self.id, self.tenant, opening)
+    async def _read_generation(self, opening: bool = False, waking: bool = False) -> str:
+        request = requests.ReadGeneration(self.id, self.tenant, opening, waking=waking)
         return (await self._client._ask(request, requests.SessionGeneration)).generation
 
     async def _read_rivals_generation(self) -> str:
@@ -565,10 +565,10 @@ class AsyncSession:
                 "To run it again, open it anew"
             ) from None
 
-    async def _pin(self) -> str:
+    async def _pin(self, waking: bool = False) -> str:
         """A try may land late and a wait may move, so each says which session it is for."""
         if not self._generation:
-            generation = await self._read_generation()
+            generation = await self._read_generation(waking=waking)
             self._generation = self._generation or generation
         return self._generation
 
@@ -590,7 +590,7 @@ class AsyncSession:
     async def _ask(
         self, request: requests.OfSession, kind: type[B], doubt: Doubt | None = None
     ) -> B:
-        request.generation = await self._pin()
+        request.generation = await self._pin(waking=isinstance(request, requests.Send))
         return await self._client._ask(request, kind, doubt)
 
     async def _follow(

@@ -180,8 +180,8 @@ def _call_for(request: Request) -> _HttpCall:
         method, rest, reply, own_query, data = call_for_files(request)
         return _HttpCall(method, f"{path}/{rest}", reply, query | own_query, data)
     match request:
-        case requests.ReadGeneration(opening=opening):
-            query["opening"] = int(opening)
+        case requests.ReadGeneration(opening=opening, waking=waking):
+            query |= {"opening": int(opening), "waking": int(waking) or None}
             return _HttpCall("GET", f"{path}/generation", requests.SessionGeneration, query)
         case requests.Open(agent=agent, args=args, ticket=ticket, stream=stream):
             whole = bodies.Opening(agent, msgspec.Raw(args), ticket, request.labels, request.keep)

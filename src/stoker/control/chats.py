@@ -8,7 +8,7 @@ import msgspec
 
 from stoker.limits import MIB
 from stoker.policy.interface import Warm
-from stoker.protocol.attachments import MARK
+from stoker.protocol.attachments import may_have_any
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import ChatDelta
 from stoker.protocol.transcript import Transcript
@@ -113,7 +113,7 @@ class Chats:
         if chat is None or not chat.warmable:
             return None
         messages = order.transcript.messages[:]
-        if any(MARK in message for message in messages):  # Only a call comes with its files.
+        if any(map(may_have_any, messages)):  # Only a call comes with its files.
             return None
         self._chats.move_to_end(order.chat)
         options = msgspec.json.decode(chat.options)

@@ -11,11 +11,12 @@ from typing import Any
 import msgspec
 
 KEY = "$file"
-MARK = b'"$file"'
+_MARK = b'"$file"'
 """No text can hold this, since JSON escapes the quotes within a string."""
 OF_A_FILE = b'"media_type"'
 """Arguments that hold a `stoker.File` have this key."""
 _NAME = re.compile(rb'"name"\s*:\s*"([\w.:-]{1,128})"')
+_TEXT_ONLY = re.compile(rb'\{"role":"\w+",(?:"tool_call_id":"[^"\\]*",)?"content":"')
 _TEXT_TYPES = re.compile(r"text/.*|application/(.*\+)?(json|xml|yaml|toml|x-ndjson)", re.I)
 
 Manifests = dict[str, str]
@@ -49,6 +50,11 @@ def replacing(message: bytes, replace: Callable[[Attachment], Any]) -> Any:
         return replace(attachment)
 
     return walk(msgspec.json.decode(message))
+
+
+def may_have_any(message: bytes) -> bool:
+    """Only a part can be one, so a message whose content is a string need not be searched."""
+    return not _TEXT_ONLY.match(message) and _MARK in message
 
 
 def attachments_in(message: bytes) -> list[Attachment]:

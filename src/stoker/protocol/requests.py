@@ -71,6 +71,8 @@ class ReadGeneration(SessionRequest):
     """If there is no such session, make a generation for one."""
     for_change: bool = False
     """A host asks, for a change that came with none. The owner then always commits first."""
+    waking: bool = False
+    """A message follows, so the owner begins to load and replay the session."""
 
 
 class Open(SessionRequest):

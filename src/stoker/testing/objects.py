@@ -19,7 +19,7 @@ from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix
 from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.limits import CHECKPOINTS_MAX
-from stoker.protocol.attachments import MARK, Manifests, attachments_in, names_in
+from stoker.protocol.attachments import Manifests, attachments_in, may_have_any, names_in
 from stoker.protocol.outcomes import OK, NewFile, Result, Timing, manifest_in
 from stoker.testing.clock import living_children
 from stoker.testing.isolation import Isolation
@@ -115,7 +115,7 @@ class Objects:
         return CallFiles(await self._files.for_a_tool(0, self._manifests(names_in(call.args))))
 
     async def fill(self, messages: list[bytes]) -> list[bytes]:
-        named = (each for it in messages if MARK in it for each in attachments_in(it))
+        named = (each for it in messages if may_have_any(it) for each in attachments_in(it))
         own = self._manifests(each.name for each in named if each.session == SESSION)
         return await self._files.fill(0, own, messages)
 

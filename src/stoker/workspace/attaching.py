@@ -68,7 +68,7 @@ class Attachments:
         """The messages with their files' contents. Raises `NotFound` or `TooLarge`."""
         filled, total = [*messages], 0
         for place, message in enumerate(messages):
-            if attachments.MARK not in message:
+            if not attachments.may_have_any(message):
                 continue
             written: dict[Attachment, msgspec.Raw] = {}
             for each in attachments.attachments_in(message):

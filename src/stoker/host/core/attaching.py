@@ -2,7 +2,7 @@
 
 from stoker.host.core.state import SessionState
 from stoker.protocol import attachments
-from stoker.protocol.attachments import MARK, Manifests
+from stoker.protocol.attachments import Manifests
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import ChatState
 
@@ -13,7 +13,7 @@ def for_a_chat(session: SessionState, chat: ChatState, transcript: Transcript) -
     if not transcript.starts_with(count, digest):
         count, found = 0, ()
     for message in transcript.messages[count:]:
-        if MARK in message:
+        if attachments.may_have_any(message):
             found += (*attachments.attachments_in(message),)
     chat.attachments = len(transcript.messages), transcript.digests[-1], found
     if not found:

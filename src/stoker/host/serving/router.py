@@ -146,7 +146,7 @@ class RequestRouter:
         # A gateway client can name no generation, and a late opening of its session runs nothing.
         strict = not (isinstance(change, rq.Open) and change.agent == rq.GATEWAY_AGENT)
         question = rq.ReadGeneration(change.session, change.tenant, opening, for_change=strict)
-        question.caller = change.caller
+        question.caller, question.waking = change.caller, isinstance(change, rq.Send)
         while True:
             generation = generation_in(await self._route(question))
             with suppress(Stale):

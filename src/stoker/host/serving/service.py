@@ -322,7 +322,10 @@ class SessionService:
                 return rq.SessionGeneration(generation)
         if request.for_change:
             naming.require_first_use(shard, request)
-        await self._barrier(shard, naming.key_of(shard, request))
+        key = naming.key_of(shard, request)
+        if request.waking and not request.opening and generation != UNKNOWN_GENERATION:
+            manager.wake_soon(key)
+        await self._barrier(shard, key)
         return rq.SessionGeneration(generation)
 
     # Writing

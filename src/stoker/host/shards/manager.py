@@ -199,6 +199,18 @@ class ShardManager:
             session.touched_s = self._rt.now()
         return session
 
+    def wake_soon(self, id: str) -> None:
+        """A message is on its way, and will meet any failure itself."""
+
+        async def wake() -> None:
+            with suppress(Unavailable, Unreadable):
+                session = await self.load(id)
+                if session is not None and session.opened and self.shard.owned:
+                    self._rt.handle(Wake(session))
+
+        if id in self.shard.rows:
+            self._spawn(wake())
+
     def delete(self, session: SessionState) -> None:
         """Delete an ended session soon, without waiting for it to expire."""
         shard, id = self.shard, session.id

@@ -85,9 +85,9 @@ _decode_envelope = msgspec.json.Decoder(_Envelope).decode
 def weight(record: Record) -> int:
     if type(record) is Entry:
         return RECORD_BYTES + len(record.value) + len(record.state or b"")
-    if isinstance(record, Opened | Restarted):
+    if isinstance(record, (Opened, Restarted)):  # A union would be made at each call.
         return RECORD_BYTES + len(record.args)
-    if isinstance(record, Posted | EventEmitted | Finished | QuestionAnswered | Traced | Decided):
+    if isinstance(record, (Posted, EventEmitted, Finished, QuestionAnswered, Traced, Decided)):
         return RECORD_BYTES + len(record.value)
     return record.weight if type(record) is Spilled else RECORD_BYTES
 
