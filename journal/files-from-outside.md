@@ -26,6 +26,6 @@ Not yet measured at full size.
 
 ## What is left
 
-1. A host decodes a manifest in one piece on its loop. The stall that a directory of 500,000 paths would cause has not been measured.
+1. A host decodes a manifest in one piece on its loop. That takes 0.1 s of CPU for 100,000 paths, and 0.54 s for the limit of 500,000. A thread would not help, since the decoder holds the interpreter's lock. Manifests need frames, as packs have.
 2. A folder cannot be downloaded as one archive.
 3. An upload that is cut short leaves its first parts under a random name.

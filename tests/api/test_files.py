@@ -16,9 +16,12 @@ from stoker.blobs.names import layer_prefix
 from stoker.cli.main import main
 from stoker.protocol.files import READ_PART_BYTES, UPLOAD_PART_BYTES
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
+from stoker.protocol.stored import encode
 from stoker.workspace import reading
 from stoker.workspace.directory import DurableDirectory, on_the_spot
 from stoker.workspace.folders import path_for
+from stoker.workspace.layers import DIGEST_BYTES, Extent, Item, Manifest, compress
+from stoker.workspace.packs import compress_pack
 from tests.api.test_page import MARKUP, page  # noqa: F401
 from tests.workspace.trees import describe, edit
 
@@ -116,6 +119,17 @@ async def test_listings_and_reads_agree_with_the_disk(tmp_path, monkeypatch, see
             held = [it for it in everything if os.path.dirname(it.path) == each.path]
             assert await listed(each.path, deep=False) == held
     await files.remove()
+
+
+async def test_a_manifest_larger_than_the_cache_is_decoded_once(monkeypatch):
+    blobs, item = MemoryBlobs(), Item(0o100644, 0, 2, digest := bytes(DIGEST_BYTES))
+    manifest = Manifest([], {b"files/a": item}, {digest: Extent(0, 0, 2)}, ["pack"])
+    blobs.items |= {"0/root": compress(encode(manifest)), "0/pack": compress_pack(b"hi")}
+    monkeypatch.setattr(reading, "_PATH_BYTES", 2 * reading.CACHE_BYTES)
+    stored = reading.StoredFiles(blobs)
+    for _ in range(2):
+        assert (await stored.read(0, "root", "a", 0, 9)).data == b"hi"
+        blobs.items.pop("0/root", None)
 
 
 async def test_the_commands(rig, session, tmp_path):

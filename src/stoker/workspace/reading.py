@@ -1,7 +1,7 @@
 """Reading a directory's files straight from its layers, with no disk and no sandbox.
 
 A manifest's files never change, so what has been fetched stays right for as long as it is cached.
-All the work is done on the event loop, in slices of a few milliseconds.
+All the work is done on the event loop, and only a manifest's decoding takes long in one piece.
 """
 
 import asyncio
@@ -115,7 +115,8 @@ class StoredFiles:
         async def load() -> tuple[Layer, int]:
             (blob,) = await self._blobs.get([f"{shard}/{name}"])
             layer = Layer.read(name, blob)
-            return layer, _PATH_BYTES * len(layer.manifest.items) + len(layer.manifest.data)
+            size = _PATH_BYTES * len(layer.manifest.items) + len(layer.manifest.data)
+            return layer, min(size, self._cache_bytes // 2)  # Or each of its packs would evict it.
 
         return await self._cached(name, load)
 
