@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import time
+from unittest.mock import patch
 
 import aiohttp
 import msgspec
@@ -16,7 +17,8 @@ from stoker.api import grants
 from stoker.api.routes import ROUTES
 from stoker.client import AsyncClient
 from stoker.cluster.configuration.layout import free_port
-from stoker.errors import BadRequest, Forbidden, TooLarge, Unauthorized
+from stoker.errors import BadRequest, Forbidden, TooLarge, Unauthorized, Unavailable
+from stoker.host.serving import groups
 from tests.api.rig import TENANTS, TOKENS, Proxy
 from tests.api.test_access import body_of, path_of
 from tests.api.test_page import MARKUP, page  # noqa: F401
@@ -92,6 +94,13 @@ async def test_a_group_gets_no_more_sessions_than_its_token_says(url, ann):
         await user.open("same", id=opened[0].id)
         await ann.session(opened[0].id).delete()
         await user.open("same", group="u1")
+
+
+async def test_a_group_is_not_counted_while_a_takeover_has_read_only_part_of_it(rig):
+    shard = rig.host._rt.shards[0]
+    with patch.object(shard.backlog, "known", False), pytest.raises(Unavailable):
+        groups.require_room(shard, "u1,new", "ann", 3)
+    groups.require_room(shard, "u1,new", "ann", 3)
 
 
 async def test_a_user_names_only_its_own_files_and_the_templates(url, ann):

@@ -2,7 +2,7 @@
 
 from itertools import chain
 
-from stoker.errors import Forbidden
+from stoker.errors import Forbidden, Unavailable
 from stoker.host.core.state import SessionState
 from stoker.host.shards.shard import Shard
 from stoker.limits import GROUP_WORKING_MAX
@@ -36,6 +36,8 @@ def _has_work(session: SessionState) -> bool:
 
 def require_room(shard: Shard, key: str, tenant: str, most: int) -> None:
     """For an opening with a user token. It counts the sessions that have ended too."""
+    if not shard.backlog.known:
+        raise Unavailable("the group's sessions are still being read, after a takeover")
     prefix = f"{group_of(key)},"
     ids = chain(shard.rows, shard.sessions, shard.backlog.sessions)
     members = {id for id in ids if id.startswith(prefix) and shard.tenant_of(id) in (tenant, None)}
