@@ -70,3 +70,18 @@ async def test_a_row_that_was_looked_up_is_counted_once(c, gate):
     gate.is_open = True
     await asyncio.sleep(1)
     assert counted() == before
+
+
+@simulated(hosts=1, shards=1)
+async def test_a_timer_rings_though_its_session_was_read_before_the_other_rows(c, gate):
+    session = await c.user.open("sleeper", {"seconds": 110})
+    await asyncio.sleep(90)
+    await compact(c)
+    gate.is_open = False
+    await crash_hosts(c)
+    await session.status()
+    (manager,) = c.hosts["host-0"]._owned_shards.managers.values()
+    await manager.load(session.id)  # as a read of its events would
+    assert c.counters()["sessions_loaded"] == 1
+    gate.is_open = True
+    await reach(lambda: c.runs["ended awake"], within_s=21)

@@ -150,6 +150,20 @@ async def test_a_stale_name_that_leads_to_another_node_is_not_kept(node, until, 
     assert f"{b.address} was dialled" in caplog.text
 
 
+async def test_a_peer_that_ends_is_seen_to_refuse_and_one_that_has_dialled_is_not(node, until):
+    a, b = await node(), await node()
+    await until(lambda: a.send(b.address, Told(1, b"")) or b.got)
+    await b.close()
+    await until(lambda: a.refused(b.address))
+    a._peers[b.address].dialler.cancel()
+    a._ticker.cancel()
+    (await node(b.address)).send(a.address, Told(2, b""))
+    await until(lambda: a.got)
+    a.link_closed(link := a._peers[b.address].link)
+    assert not a.refused(b.address)
+    link.transport.abort()
+
+
 @pytest.mark.parametrize("fails", [False, True])
 async def test_a_peer_is_found_again_while_the_name_server_is_away(node, until, names, fails):
     a, b = await node(), await node()

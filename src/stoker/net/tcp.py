@@ -187,6 +187,7 @@ class TcpEndpoint:
         self.counters["net_connections"] += 1
         peer = self._peer(link.peer)
         peer.links.append(link)
+        peer.route.refused = False  # The peer may have dialled.
         peer.choose_link(link.heard_at)
         self.link_writable(link)
 

@@ -288,6 +288,9 @@ class ShardManager:
             raise Unreadable(self.shard.damage)
         self._space.watch(self._compactor.usage)
         rows = self.shard.rows.copy()  # One that is read meanwhile needs its alarm too.
+        for id, session in self.shard.sessions.items():  # So does one that was, and has not woken.
+            if session.row and not (session.tree or session.uncompacted):
+                rows[id] = session.row
         async for id, row in self._rows(
             rows, lambda row: bool(row.wake_at or row.binding), gap_s=0
         ):
