@@ -190,6 +190,24 @@ class Trims(Spoils):
         return await self.changed(completion, lambda it: it | {"content": it["content"][1:]})
 
 
+class Swallows(Spoils):
+    """As a parser does that takes any output which begins with a bracket for tool calls."""
+
+    async def spoil(self, completion):
+        return await self.changed(completion, lambda it: it | {"content": ""})
+
+
+class LosesItsEnd(Spoils):
+    async def spoil(self, completion):
+        return await self.changed(completion, lambda it: it | {"content": it["content"][:-40]})
+
+
+class MakesUpACall(Spoils):
+    async def spoil(self, completion):
+        call = {"id": "1", "type": "function", "function": {"name": "write", "arguments": "{}"}}
+        return await self.changed(completion, lambda it: it | {"content": "", "tool_calls": [call]})
+
+
 class Reasons(Spoils):
     async def spoil(self, completion):
         return await self.changed(completion, lambda it: it | {"reasoning": "So."})
@@ -208,7 +226,10 @@ class AsksUnstreamed(Spoils):
         return await self.changed(completion, dict)
 
 
-@pytest.mark.parametrize("engine", [Refuses, Trims, Reasons, CountsOtherwise, AsksUnstreamed])
+@pytest.mark.parametrize(
+    "engine",
+    [Refuses, Trims, Swallows, LosesItsEnd, MakesUpACall, Reasons, CountsOtherwise, AsksUnstreamed],
+)
 def test_it_begins_anew_if_the_rest_is_in_doubt(engine):
     reply, pieces, counters = on_two_servers(engine=engine)
     assert reply == on_two_servers(moves=False)[0]

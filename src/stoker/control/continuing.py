@@ -2,7 +2,8 @@
 
 What has been written is sent back as the start of the assistant's message. That is done only if it
 is plain text, and becomes exactly the tokens that the model made. The engine's own parser then
-reads the rest, tool calls included. If anything is in doubt afterwards, the reply begins anew.
+reads the rest, tool calls included. Unless its text proves to be that of all the tokens, the reply
+begins anew.
 """
 
 import asyncio
@@ -17,8 +18,6 @@ from stoker.protocol.deltas import reasoning_of
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
 from stoker.protocol.steps import BegunReply
 
-SEAM_TOKENS = 8
-"""So many of the rest's first tokens are held against its text, which a parser may have trimmed."""
 OPTIONS_BYTES_MAX = 128 << 10
 _LIMITS = ("max_tokens", "max_completion_tokens")
 _FREE_OPTIONS = frozenset({
@@ -97,14 +96,30 @@ async def go_on(engine: ContinuingEngine, whole: Completion, begun: BegunReply) 
     is_exact = result.timing.prompt_tokens == begun.prompt_tokens + len(begun.tokens)
     if not (is_exact and isinstance(content, str)) or reasoning_of(message):
         return None
-    message["content"] = said = begun.text + content
-    if (seam := await engine.detokenize([*begun.tokens, *listed.tokens[:SEAM_TOKENS]])) is None:
-        return None
-    seam, said = seam.lstrip().rstrip("\ufffd"), said.lstrip()
-    if not (said.startswith(seam) or seam.startswith(said)):
-        return None
+    message["content"] = begun.text + content
+    tokens = [*begun.tokens, *listed.tokens]
+    if message.get("tool_calls"):
+        # Some parsers take only the start of an output for a call, and this was no start.
+        is_whole = bool(content.strip()) and not content.lstrip().startswith(("[", "{"))
+        is_whole = is_whole and (await _text_of(engine, tokens)).startswith(
+            _bare(begun.text + content)
+        )
+    else:
+        said = _bare(begun.text + content)
+        is_whole = await _text_of(engine, tokens) == said or (
+            result.finish_reason == "stop" and await _text_of(engine, tokens[:-1]) == said
+        )  # The token that stops a reply has no text in it.
     result.value = msgspec.json.encode(message)
-    return result
+    return result if is_whole else None
+
+
+async def _text_of(engine: ContinuingEngine, tokens: list[int]) -> str:
+    return _bare(await engine.detokenize(tokens) or "\0")
+
+
+def _bare(text: str) -> str:
+    """Tokenisers differ on a first space, and a reply may be cut within a character."""
+    return text.lstrip().rstrip("\ufffd")
 
 
 def count_whole(timing: Timing, begun: BegunReply) -> None:
