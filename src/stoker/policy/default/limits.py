@@ -33,7 +33,7 @@ RECOMPUTE_MAX = 0.15
 """Idle users' contexts can be missed too, which the fill does not show."""
 LANE_FILL_MAX, LANE_HOT = 1.2, 0.7
 """Where prefill has a lane of its own, a miss costs the others nothing until that is this busy."""
-LANE_WARM = 0.55
+LANE_WARM = 0.8
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
 LANE_BACKLOG_S, BACKLOG_S = 0.7, 30.0
 """On a lane every step may wait behind the backlog. Elsewhere only cold steps do."""
