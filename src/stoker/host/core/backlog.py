@@ -1,21 +1,16 @@
 """The sessions that a host has taken over and has yet to replay, and which of them comes next."""
 
-from __future__ import annotations
-
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
-from typing import TYPE_CHECKING, Generic, NamedTuple, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from sortedcontainers import SortedDict
 
 from stoker.host.storage.stored import Stored
 from stoker.protocol.sharding import id_in
 from stoker.protocol.steps import Done
-
-if TYPE_CHECKING:
-    from stoker.host.core.state import SessionState
 
 S = TypeVar("S", bound=Hashable)
 
@@ -41,8 +36,8 @@ class Heard:
     """Of those that have a result, and of their callers."""
     on_result: Callable[[float], None] | None = None
     """Set while only the agents that are awaited are replayed. It gets each result's age."""
-    copy: SessionState | None = None
-    """This host's copy of it, from when it was the standby."""
+    copy: Any = None
+    """The `SessionState` that this host kept as its standby, if any."""
 
     def __contains__(self, key: str) -> bool:
         return key in self.holders or key in self.results
@@ -114,7 +109,7 @@ class Backlog:
     def is_running(self, id: str) -> bool:
         return id in self._heard
 
-    def add_copy(self, id: str, copy: SessionState) -> None:
+    def add_copy(self, id: str, copy: object) -> None:
         self._heard.setdefault(id, Heard()).copy = copy
 
     def take(self, id: str) -> Heard:

@@ -9,11 +9,18 @@ from __future__ import annotations
 
 from collections import deque
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, cast
+from typing import Protocol, cast
 
 from stoker.host.core import upgrades
 from stoker.host.core.effects import Outbox
-from stoker.host.core.state import AgentState, AgentTree, HostState, SessionState, ShardState
+from stoker.host.core.state import (
+    AgentState,
+    AgentTree,
+    FutureState,
+    HostState,
+    SessionState,
+    ShardState,
+)
 from stoker.host.execution.interface import (
     NO_END,
     AgentRan,
@@ -37,14 +44,21 @@ from stoker.host.storage.records import (
 from stoker.workflow.calls import CallKind, RunStart, Trial
 from stoker.workflow.rules import EXACT_RULES
 
-if TYPE_CHECKING:
-    from stoker.host.core.agents import Agents
-
 STARTS_MAX = 16
 """How many agents of one copy start at once."""
 _CHANGE_EVERY_START = (Halted, Stood, Upgraded, Finished, Replayed)
 _NO_SHARD = ShardState(-1, 0, owned=False)
 """Nothing can be proposed to it."""
+
+
+class Agents(Protocol):
+    """As in `agents.Agents`, whose replay a copy shares."""
+
+    def add(
+        self, session: SessionState, tree: AgentTree, start: RunStart, caller: FutureState | None
+    ) -> AgentState: ...
+
+    def on_ran(self, agent: AgentState, tree: AgentTree, ran: AgentRan) -> None: ...
 
 
 @dataclass(slots=True, eq=False)
