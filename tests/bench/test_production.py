@@ -127,6 +127,14 @@ def test_late_text_makes_a_run_invalid(tmp_path, monkeypatch):
     assert reason.startswith("live text was 3")
 
 
+@pytest.mark.parametrize("hidden", ["", "agent-1"])
+def test_a_fault_does_not_excuse_text_that_is_never_shown(tmp_path, monkeypatch, hidden):
+    show = Viewer.show
+    monkeypatch.setattr(Viewer, "show", lambda it, piece: piece.label == hidden or show(it, piece))
+    kill = "faults=[{at_s=15, do='kill', target='host', for_s=5}]"
+    assert simulate(tmp_path, *KEYS, kill)["valid"] == (not hidden)
+
+
 def test_text_that_is_never_shown_makes_a_run_invalid(tmp_path, monkeypatch):
     monkeypatch.setattr(Viewer, "show", lambda viewer, piece: None)
     report = simulate(tmp_path, *KEYS)

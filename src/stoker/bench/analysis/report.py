@@ -40,7 +40,7 @@ def write_report(
     ]
     invalid += [UNREAD] if UNREAD in course.errors else []
     found = figures(course, findings)
-    invalid += [] if course.struck else _late_text(found)
+    invalid += _late_text(found, bool(course.struck))
     report: Figures = {
         "name": job.scenario.name,
         "mode": job.mode,
@@ -85,9 +85,10 @@ def write_report(
     return report
 
 
-def _late_text(found: Figures) -> list[str]:
+def _late_text(found: Figures, has_faults: bool) -> list[str]:
+    """Faults excuse text that is late, but not text that never comes."""
     reasons, live = [], found["live_text"]
-    if (lag_ms := found["token_lag_ms"]["p99"] or 0) > TEXT_LAG_MAX_MS:
+    if (lag_ms := found["token_lag_ms"]["p99"] or 0) > TEXT_LAG_MAX_MS and not has_faults:
         reasons.append(f"live text was {lag_ms:,.0f} ms late at p99")
     if live["not_live"] > _NOT_LIVE_SHARE_MAX * live["replies"]:
         reasons.append(f"{live['not_live']:,} of {live['replies']:,} replies were not shown live")
