@@ -75,12 +75,13 @@ class Wire:
 
 
 async def frames(response):
-    """Yields each server-sent event as a dict of its fields."""
+    """Yields each server-sent event as a dict of its fields. A frame with no data is no event."""
     fields = {}
     async for raw in response.content:
         name, _, text = raw.decode().rstrip("\r\n").partition(":")
         if name:
             fields[name] = text.removeprefix(" ")
         elif fields and raw.strip() == b"":
-            yield fields
+            if "data" in fields:
+                yield fields
             fields = {}
