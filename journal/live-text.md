@@ -140,6 +140,8 @@ A Stop that reached a new owner before the viewer did kept nothing. To ask for t
 
 ## What stands in the way, and what is left
 
+[A later entry](cheap-tokens.md) took this list up, and replaced the rule for which calls are streamed.
+
 One hop that only moves bytes costs about 3 µs a token. A lag of 100 ms allows about five tokens in a piece, and each piece needs a read from the engine and a TLS write to the viewer. In the profile of a controller at 39,000 tokens a second, the interpreter was 58%, the kernel 21% and msgspec 11%. A host's was 60% and 18%. No one function of Stoker's was over 17%, so what is left is some thirty Python calls for each piece, on cold data.
 
 In order:

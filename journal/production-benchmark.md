@@ -37,6 +37,8 @@ Each framework runs its own loop, and calls a tool in its own style. That tool h
 
 ## What is left
 
+[A later entry](cheap-tokens.md#the-harness) made the stand-ins cheaper, shared the probes, and played faults with viewers.
+
 - `lay_out` now gives a stand-in process 28,000 watched tokens a second, where it gave 70,000. No large run has used that default yet.
 - The faults `deploy`, `starve` and `slow-disk`, and each fault's `longest_wait_s` and `recovered_s`.
 - A reply that is never shown counts in `live_text.not_live`, and over 1% of those make a run invalid. At first faults excused them, since a resumed viewer did not get the replies that it had missed.

@@ -13,6 +13,8 @@ Testers showed revoked tokens working through open streams, slow uploads, a stal
 
 A change is not checked again after its commit, since a 401 would then hide what was done. Gateway calls that are not stored skip the read, because they must work with no ledger.
 
+Pushed live text has since been put [under a lease](cheap-tokens.md#the-lease).
+
 ## Between cells
 
 A cell cannot tell a dead neighbour from a cut, and is promised to go on in the first case. So it must serve the tokens that it knows during a cut, and a revocation that missed a cell answers 503.
