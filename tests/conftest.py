@@ -102,3 +102,23 @@ def until():
                 await asyncio.sleep(0.02)
 
     return wait
+
+
+LONG = (
+    "test_the_promises_hold_through_random_faults",
+    "test_the_promises_hold_while_agents_lag",
+    "test_no_late_copy_opens_a_session_or_reaches_a_later_one",
+)
+"""These take minutes, and would otherwise run last, while the other workers stood idle."""
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Each worker begins with an equal stretch of the list. The long tests head the first few."""
+    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    long = [item for item in items if getattr(item, "originalname", "") in LONG]
+    stretch = len(items) // workers
+    for item in long:
+        items.remove(item)
+    for number, item in enumerate(long):
+        items.insert(number * stretch, item)

@@ -83,6 +83,7 @@ def fault_window(course: Course, struck: Struck) -> tuple[float, float]:
 def _outages(course: Course) -> list[tuple[float, float]]:
     """When faults held a majority of some ledger cluster out of action."""
     faults = [struck for struck in course.struck if struck.began_at < course.ended_at]
+    faults = [struck for struck in faults if struck.do not in ("slow-disk", "starve")]
     edges = sorted({min(at, course.ended_at) for f in faults for at in (f.began_at, f.ended_at)})
     found = []
     for begins, ends in zip(edges, edges[1:], strict=False):  # noqa: RUF007
