@@ -10,7 +10,7 @@ Compaction had a second fault, which cheap restarts exposed. Each compaction add
 
 **Old events and timelines go to segments** (`host/shards/archiving.py`). These are blobs that the session's row names and that loading skips. Only a reader of old events or of the timeline fetches them. A rewrite seals them once they outweigh half of the rest. The last 32 events stay, since a client that comes back reads from among them. So does everything from the oldest open question on, because an answer changes how its event reads.
 
-Only a session that has restarted is sealed. Any other has its whole past to replay, so it would gain little.
+A session that has never restarted has its whole past to replay, so it gains less. It is sealed only once its old events and timelines outweigh half of the rest, and never in passing.
 
 **The ids of messages stay loaded, but packed** (`host/storage/old_ids.py`). Every new message is looked for among them, so a segment would have to be read at each turn. At 16 bytes an id, 10,000 turns are one value of 160 KB, which costs a copy to load and a `bytes.find` to search.
 
@@ -33,5 +33,4 @@ Twenty working chats of 2 MB, made of results of 40 KB, added 2.1 MB each to the
 
 ## What is left
 
-- A session that has never restarted loads all its events.
 - Until its agent restarts, a host holds a small result twice: in the journal, and as a message of the chat.

@@ -30,6 +30,11 @@ def release():
         stoker.emit(text if keeps else noise(text, SIZE))
         stoker.restart(keeps, chat)
 
+    @app.agent
+    async def endless() -> None:
+        while True:
+            stoker.emit(noise(await stoker.receive(str), SIZE))
+
     return app
 
 
@@ -48,9 +53,9 @@ def row_in(c):
     return formats.decode(value, Row)
 
 
-async def long_conversation(c, **args):
+async def long_conversation(c, agent="main", **args):
     await deploy(c, release())
-    session = await c.user.open("main", args)
+    session = await c.user.open(agent, args)
     for n in range(TURNS):
         await session.send(f"m{n}", id=f"m{n}")
         await session.next_event()
@@ -61,9 +66,10 @@ async def long_conversation(c, **args):
     return session
 
 
+@pytest.mark.parametrize("agent", ["main", "endless"])
 @simulated()
-async def test_old_events_ids_and_timelines_outlast_their_sealing(c):
-    session = await long_conversation(c)
+async def test_old_events_ids_and_timelines_outlast_their_sealing(c, agent):
+    session = await long_conversation(c, agent)
     row = row_in(c)
     assert row.stored_bytes < 15 * SIZE and 1 < len(row.old_events) <= 4 and row.old_traces
     reader = c.user.session(session.id)

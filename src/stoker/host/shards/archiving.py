@@ -19,7 +19,8 @@ logger = logging.getLogger(__name__)
 DUE_BYTES = 128_000
 """A session is rewritten to shed this much, if that is also half of what it would keep."""
 WORTH_BYTES = 32_000
-"""A rewrite for another reason sheds this much."""
+"""A rewrite for another reason sheds this much, if the session restarts. Any other has its whole
+past to replay, so it would gain too little."""
 RECENT_EVENTS, RECENT_BYTES = 32, 32_000
 """The latest events stay, up to either limit, since a client that returns reads from among them."""
 TAILS_MAX, SEGMENTS_MAX = 12, 8
@@ -31,8 +32,7 @@ Write = Callable[[list[Record]], Awaitable[tuple[str, ...]]]
 
 
 def plan(history: History) -> tuple[Seal, int]:
-    """What could be shed now, and its size. Ask only about a session that has restarted, since
-    any other has its whole past to replay anyway."""
+    """What could be shed now, and its size."""
     if history.opened.agent == GATEWAY_AGENT:
         return Seal(), 0
     through, recent = history.event_count - 1, 0

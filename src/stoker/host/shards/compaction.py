@@ -323,11 +323,12 @@ class Compactor:
             records += needed
         chunk.stored_bytes = size
         is_new = history.size < CHUNK_BYTES_MIN and not (chunk.spilled or (row and row.blob_bytes))
-        seal, old_bytes = archiving.plan(history) if history.restart_count else (None, 0)
+        may_shed = history.restart_count or history.size > archiving.DUE_BYTES
+        seal, old_bytes = archiving.plan(history) if may_shed else (None, 0)
         is_due = old_bytes and not pressed and archiving.is_due(history, old_bytes)
         self._unstored.append(chunk)
         if records and (is_new or is_due or _is_wasteful(history, row, chunk, pressed)):
-            if seal and old_bytes > archiving.WORTH_BYTES:
+            if seal and (is_due or (history.restart_count and old_bytes > archiving.WORTH_BYTES)):
                 read, write = self._shard.reader.records_in, partial(self._segment, chunk, breathe)
                 chunk.segments = await archiving.with_sealed(history, row, seal, read, write)
                 chunk.seal, history = seal, history.sealed(seal)
@@ -413,8 +414,9 @@ class Compactor:
                 )
                 row.blob_bytes -= size_of(merged)
                 self._blobs.free(merged)
-        if history.restart_count:
+        if chunk.seal or (old and (old.old_events or old.old_traces)):
             self._store_segments(chunk, old, row)
+        if history.restart_count:
             row.between_turns = history.between_turns
         if chunk.inline:
             row.chunks, row.packed_bytes = ((seq, 1),), len(chunk.inline) + KEY_BYTES

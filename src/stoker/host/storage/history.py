@@ -307,7 +307,7 @@ class History(Struct):
     @property
     def loaded_size(self) -> int:
         """The part of `size` that is in memory, and in a whole chunk."""
-        if not self.restart_count:  # Nothing of it is sealed.
+        if not (self.restart_count or self.sealed_events):  # Next to nothing of it is sealed.
             return self.size
         return self.size - self.sealed_size + sum(map(len, self.sealed_ids))
 
