@@ -36,6 +36,30 @@ A tenant gets a **crew** of its own while a host has fewer than 64. Within a cre
 
 **Found on the way.** The forker's socket holds about 280 requests. With 345 tenants starting at once, 57 workers failed to start and were tried again half a second later. The host now waits for room.
 
+## What it did to `peak`
+
+`peak` at 0.05 ran on one host, side by side with a commit from before the crews, on a busy machine. Each row is one pair of runs, with the shared worker first.
+
+| Crews whose workers have | All roles, cores | The host and its workers, cores | All roles, MB |
+|---|---|---|---|
+| An event loop and a watchdog's thread | 1.40, 1.42 | 0.442, 0.518 | 1,981, 2,729 |
+| Neither | 1.32, 1.31 | 0.419, 0.470 | 2,076, 2,726 |
+
+Two thirds of the workers' extra CPU was in their watchdogs' threads, which woke with nothing to do. So **a worker now has no event loop and no thread.** It blocks on its socket, and collects garbage only after work. Its host already looks at a worker that is late, so the host sends the signal that interrupts a sleeping step. The workers then took 0.126 cores against the shared one's 0.118, where they had taken 0.178 against 0.128. The smallest fell from 8.6 to 6.9 MB.
+
+**The cost is smaller, and it is not gone.** In three pairs of runs of the whole `peak` on 32 cores, the hosts took 5.6 to 6.6 cores against 4.7 to 5.5, and about 8.0 GB against 5.7. The likely cause is that a commit's entries go to many processes, each with cold caches, and that their answers come back one by one.
+
+**The memory is reference counts.** A fork starts at 0.9 MB, and the smallest agent takes it to 4.6. Of a real worker's 7.2 MB, 2.0 were pages equal to the forker's, and 3.7 differed in at most four cache lines. Python 3.11 has no way to spare those.
+
+| Tried | Result |
+|---|---|
+| Fill the allocators' holes before forking, so that new objects go to new pages | Nothing |
+| Run an agent in the forker first, so that its bytecode is already specialised | 0.9 MB less, in a trial. Not built |
+
+## Why `production-mixed` started 1,473 workers
+
+A framework's first steps are heavy, and each fan-out of such agents started up to four heavy workers for its tenant. They ended after 30 idle seconds, and the next turn started them again. A worker with a framework takes 22 to 31 MB. A fan-out now shares one heavy worker for up to 16 runs. The 206 workers of `production` were probably due to its tools' schemas, which were then built at every call. I did not confirm that.
+
 ## What is left
 
-Past the limit the bug stands, and is listed. Making a worker cheaper would let the default rise: each one wakes four times a second for its watchdog, and copies about 7 MB of pages.
+Past the limit the bug stands, and is listed. `peak` has hundreds of active tenants on each host, so it pays for 64 crews and still shares a worker among the rest. Keeping them all apart would add over 12 GB, by the first table. With `workers = 1` a host has two workers, and keeps only one tenant apart.
