@@ -27,6 +27,7 @@ The load is the time in which the host's loop runs or waits for a core. [That al
 
 - The script first counted a host's workers three times. Two runs with the budget then ended in kills, and I suspected the standbys before I read the gauges.
 - The first meter left out the forker, which holds the imported app.
+- A fresh host with one small session had grown by its workers, and so measured 222 bytes for each unit. A large session could then never wake. A review caught that, and the figure now counts for at most 3 there.
 - A session that was being read counted for nothing once the next review had passed.
 
 ## What is left

@@ -94,6 +94,18 @@ async def test_a_crowd_that_wakes_takes_turns_in_memory(c):
     assert c.fullest < 1 and c.counters()["loads_held_for_memory"]
 
 
+@pytest.mark.parametrize(("bytes_for_each", "size"), [(222, SIZE), (1, MEMORY)])
+@simulated(hosts=1, policy="blind")
+async def test_a_host_that_is_nearly_empty_lets_a_large_session_wake(c, bytes_for_each, size):
+    await begin(c)
+    await c.user.open("heavy", {"seconds": 600}, wait=False)
+    await asyncio.sleep(3)
+    rt = c.hosts["host-0"]._rt
+    rt.budget._bytes_for_each = bytes_for_each
+    async with rt.budget.room_for(size):
+        assert rt.budget._loading <= 2 * MEMORY and not c.counters()["loads_held_for_memory"]
+
+
 @simulated(hosts=4, policy="blind", shards=32)
 async def test_a_host_with_the_busy_shards_hands_some_on_and_later_asks_for_them(c):
     await begin(c)

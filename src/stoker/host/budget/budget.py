@@ -34,6 +34,9 @@ load refuses nobody."""
 LOAD_REVIEWS = 5
 """The load is a mean over about this many."""
 WAIT_S_MAX = 10.0
+COPIES_MAX = 3.0
+"""A session that wakes takes at most about so many times its weight. A host that has measured more
+has few sessions, and has grown by something else."""
 NO_MEMORY = "the session's host has no memory to spare until some of its turns have ended"
 SHORT = "{} needs {:.0%} of its memory, with what it may inherit, so it refuses new sessions."
 
@@ -90,7 +93,7 @@ class Budget:
     @asynccontextmanager
     async def room_for(self, weight: int) -> AsyncIterator[None]:
         """For as long as a session is being loaded. Raises `Unavailable` after a while."""
-        size = int((SESSION_BYTES + AGENT_BYTES + weight) * self._bytes_for_each)
+        size = int((SESSION_BYTES + AGENT_BYTES + weight) * min(self._bytes_for_each, COPIES_MAX))
         turn = asyncio.Future[None]()
         self._waiting.append((size, turn))
         self._let_in()
@@ -107,9 +110,10 @@ class Budget:
                 self._promised += size
 
     def _fits(self, size: int) -> bool:
-        """With nothing under way, no wait would make room."""
-        is_under_way = self._state.working or self._promised or self._loading
-        return self._own_share(size) <= SPENT or not is_under_way
+        """One that is too large by itself goes in alone, once no wait would make much room."""
+        is_roomy = not self._state.working or self._own_share() < PUT_OUT_FROM
+        is_alone = not (self._promised or self._loading)
+        return self._own_share(size) <= SPENT or (is_roomy and is_alone)
 
     async def run(
         self, peers: Callable[[], tuple[int, Sequence[Peer]]], is_moving: Callable[[], bool]
