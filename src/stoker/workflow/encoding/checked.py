@@ -69,6 +69,9 @@ from stoker.workflow.encoding.zones import read_with_zones
 from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES, current_rules, refuse
 
 _IMMUTABLE = SIMPLE | {float, bytes}
+_ITEMS = list, list[Any], list[dict], list[dict[str, Any]]  # type: ignore[type-arg]
+_AS_ANY = [each for items in _ITEMS for each in (items, items | None)]
+"""These change no JSON that they take. A framework's history has one, and may be very long."""
 _LITERAL = Note(literal=True)
 _encode = msgspec.json.Encoder().encode
 
@@ -139,6 +142,7 @@ class CheckedCodec:
         self.kind, self._reader = kind, JsonReader(kind)
         self._simple, self.has_owned = simple_type(kind), self._reader.has_owned
         self._key_orders = declared_orders(kind) if self._reader.has_pydantic else []
+        self._is_as_any = kind in _AS_ANY
         self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
@@ -494,6 +498,8 @@ class CheckedCodec:
         if self.kind is Any or self.kind is str:
             return value, wrap(data, notes)
         has_passed = source is _Origin.CHECKED and current_rules() >= CONTRACT_RULES
+        if has_passed and self._is_as_any:
+            return value, wrap(data, notes)
         has_passed = has_passed and self._writes_every_field
         if _is_simply(value, data) if self._simple else has_passed and is_spelt_as(value, data):
             return value, wrap(data, notes)

@@ -184,7 +184,9 @@ class Signature:
         return self._join(parts)
 
     def _join(self, parts: list[bytes]) -> bytes:
-        return check_size(b"{%b}" % b"".join(parts)[1:], self._args_what)
+        """It copies each part once, since a restart's may be very long."""
+        data = b"".join([b"{", parts[0][1:], *parts[1:], b"}"]) if parts else b"{}"
+        return check_size(data, self._args_what)
 
     def _fill(self, parts: list[bytes], values: list[bytes]) -> bytes:
         return self._join(fill_each(parts, values, self._args_what))
