@@ -255,7 +255,7 @@ async def test_a_look_at_a_busy_worker_outlasts_a_shortage_of_files(monkeypatch)
         raise OSError(errno.EMFILE, "Too many open files")
 
     worker = process.WorkerProcess(None, wire.WorkerKind.ORDINARY, count(1), list, list)
-    worker._slot, worker._orders = mmap.mmap(-1, wire.SLOT.size), 1
+    worker._slot, worker.orders = mmap.mmap(-1, wire.SLOT.size), 1
     wire.SLOT.pack_into(worker._slot, 0, 0, 0, 1, 0, os.getpid())
     monkeypatch.setattr(psutil, "Process", no_files)
     worker.look()

@@ -387,7 +387,8 @@ class Compactor:
         history, old, opened = session.history, session.row, session.history.opened
         known = (old.files if old else ()) + files_in(number, session.uncompacted[: chunk.records])
         logged, files = self._take_logged(session, chunk.records, seq), still_needed(known, history)
-        self._blobs.free(sorted({*logged, *known} - {*chunk.spilled, *files}), seq)
+        if logged or known:
+            self._blobs.free(sorted({*logged, *known} - {*chunk.spilled, *files}), seq)
         row = Row(
             opened.tenant, opened.agent, opened.version, session.state, opened.at,
             history.updated_at, history.turns, history.event_count, session.turn_s,
