@@ -2,6 +2,7 @@
 
 import asyncio
 from random import Random
+from unittest.mock import AsyncMock
 
 import pytest
 from hypothesis import given
@@ -16,7 +17,6 @@ from stoker.frames.journal import Journal, on_the_loop
 from stoker.frames.messages import FramesUnavailable
 from stoker.frames.runs import ENDLESS
 from stoker.frames.segments import DiskSegments
-from stoker.frames.server import LAGGING_TIPS_PER_S
 from stoker.host.storage.merging import read_whole
 from stoker.host.storage.records import log_key, log_prefix, log_seq
 from stoker.host.storage.sources import ShardSources
@@ -208,14 +208,10 @@ async def test_an_heir_reads_only_its_own_pieces_and_damage_to_another_does_not_
 @simulated
 async def test_a_member_whose_etcd_lags_asks_for_fewer_tips_until_it_is_level(cell):
     cell.ledger.store.apply([], [open_put(f"other-{n}.1") for n in range(19)])
-    await cell.write(1, 1)
-    await asyncio.sleep(7)
-    for number in range(2, 200):  # No etcd shows their tips.
-        await cell.frames.append(frame(number))
-    assert not cell.frames.gap_s(running_loop().time())
-    await asyncio.sleep(4)
-    await cell.write(200, 200)
-    assert cell.frames.gap_s(running_loop().time()) == 20 / LAGGING_TIPS_PER_S
-    await asyncio.sleep(10)
-    await cell.write(201, 201)
-    assert not cell.frames.gap_s(running_loop().time())
+    own = cell.ledger.frames.servers[cell.members[0]]._ledger
+    for number, (behind, gap_s) in enumerate([(500, 0), (3000, 0.04), (0, 0), (90_000, 0)], 1):
+        own.entries_behind = AsyncMock(return_value=behind)
+        await asyncio.sleep(7)
+        await cell.write(number, number)
+        await asyncio.sleep(0.1)
+        assert cell.frames.gap_s(running_loop().time()) == gap_s

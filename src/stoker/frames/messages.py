@@ -76,8 +76,8 @@ class JournalState(Struct, frozen=True):
     syncs: int
     sync_s: float
     """The time that those writes and syncs took."""
-    tips_behind: int
-    """How many of the frames that it has, of open logs, its own etcd did not yet show."""
+    entries_behind: int
+    """How many its own etcd has yet to apply, of those that another member has."""
     is_lagging: bool
 
 

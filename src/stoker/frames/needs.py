@@ -49,5 +49,8 @@ class MemberLedger(Protocol):
 
     async def needs(self) -> Needs: ...
 
+    async def entries_behind(self) -> int:
+        """How far its etcd is behind the others in applying. It is 0 if that is not known."""
+
     async def forget(self, log: str, seen: Needs) -> None:
         """Delete the tip of a log that no shard named, unless it has moved since."""

@@ -34,9 +34,10 @@ LOOK_EVERY_S = 3.0
 """How often it reads from its etcd which frames are needed."""
 IDLE_LOG_S = 600.0
 """An open log that no shard names is forgotten after this long, since its host may be dead."""
-LAG_FRAMES = range(100, 1000)
-"""While its etcd shows so many fewer frames of some log than this member has, it asks for fewer
-tips. A member that is further behind has been away, or is too slow for that to help."""
+LAG_ENTRIES = range(2_000, 50_000)
+"""While its etcd has so many entries to apply, it asks for fewer tips. A member that is further
+behind has been away, or is too slow for that to help."""
+_LAG_EVERY_S = 1.0
 LAGGING_TIPS_PER_S = 500
 """What all hosts together are then asked to keep to. A tenth of a core applies about 1,000."""
 GAP_S_MAX = 0.1
@@ -75,7 +76,7 @@ class FrameServer:
         self._repair = Repair(self.journal, peers, lambda: self._needs)
         self._clock = asyncio.get_running_loop().time
         self._pinned_until = 0.0
-        self._appended = self._tips_behind = 0
+        self._appended = self._entries_behind = 0
         self._confirmation = _DONE
         self._unnamed: dict[tuple[str, int], float] = {}
         """Since when each log that no shard names has had its tip."""
@@ -86,6 +87,7 @@ class FrameServer:
         async with asyncio.TaskGroup() as tasks:
             for job in (journal.keep_writing, journal.load, self._repair.run, self._keep_trimming):
                 tasks.create_task(job())
+            tasks.create_task(self._keep_watching_lag())
 
     def handle(self, request: FrameRequest, reply: Reply) -> None:
         if type(request) is AppendFrame:  # Every commit sends one, so it is spared a task.
@@ -130,7 +132,7 @@ class FrameServer:
                 state = JournalState(
                     journal.used_bytes, journal.has_room, repair.copied, repair.lacking,
                     repair.awaited, self._appended, journal.syncs, journal.sync_s,
-                    self._tips_behind, bool(self._confirmation.gap_s),
+                    self._entries_behind, bool(self._confirmation.gap_s),
                 )  # fmt: skip
                 return FrameAnswer(state=state)
         return _DONE
@@ -150,10 +152,8 @@ class FrameServer:
         """It drops by the snapshot before the last. A lone etcd may show what it has not synced."""
         while True:
             earlier = self._needs
-            newest = {name: self.journal.index.runs_of(name)[-1:] for name in earlier.open_logs}
             with suppress(Unavailable):
                 self._needs = await self._ledger.needs()
-                self._note_lag({name: held[0][1] for name, held in newest.items() if held})
             history = self._needs.history
             try:
                 is_pinned = self._clock() < self._pinned_until
@@ -166,12 +166,14 @@ class FrameServer:
                 await self._forget_logs(self._needs)
             await asyncio.sleep(_FIRST_LOOK_S if history is None else LOOK_EVERY_S)
 
-    def _note_lag(self, newest: dict[str, int]) -> None:
-        """`newest` has the last frame of each log that it held before it read the tips."""
-        tips, hosts = self._needs.tips, len(self._needs.open_logs)
-        lags = [max(0, last - tips.get(name, last)) for name, last in newest.items()]
-        gap_s = hosts / LAGGING_TIPS_PER_S if max(lags, default=0) in LAG_FRAMES else 0.0
-        self._tips_behind, self._confirmation = sum(lags), FrameAnswer(gap_s=min(gap_s, GAP_S_MAX))
+    async def _keep_watching_lag(self) -> None:
+        """Apart from trimming, one round of which can take a starved member a minute."""
+        while True:
+            await asyncio.sleep(_LAG_EVERY_S)
+            hosts = len(self._needs.open_logs)
+            self._entries_behind = await self._ledger.entries_behind() if hosts else 0
+            gap_s = hosts / LAGGING_TIPS_PER_S if self._entries_behind in LAG_ENTRIES else 0.0
+            self._confirmation = FrameAnswer(gap_s=min(gap_s, GAP_S_MAX))
 
     async def _forget_logs(self, needs: Needs) -> None:
         now = self._clock()

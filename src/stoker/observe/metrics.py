@@ -28,7 +28,7 @@ _FRAME_GAUGES = {
     "used_bytes": "The size of the member's frames.",
     "has_room": "1 if the member's disk has room for more frames.",
     "lacking": "Frames that the member has yet to copy.",
-    "tips_behind": "Frames that the member has, and whose commit its etcd has yet to apply.",
+    "entries_behind": "Entries that the member's etcd has yet to apply, while hosts write frames.",
 }
 _FRAME_COUNTERS = {
     "appended": ("appended", "Frames that hosts have sent to the member."),

@@ -66,6 +66,9 @@ class _OwnLedger:
             raise FramesUnavailable(f"{self._member.name} has not kept up with the ledger")
         return needs_in(self._store.scan(FRAME_KEYS), b"", self._store.revision)
 
+    async def entries_behind(self) -> int:
+        return 0
+
     async def forget(self, log: str, seen: Needs) -> None:
         await forget_log(self._connect(), log, seen)
 

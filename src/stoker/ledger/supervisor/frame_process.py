@@ -49,6 +49,14 @@ class _OwnLedger:
         request = pb.RangeRequest(key=span.start, range_end=span.end, serializable=True)
         return await self._own.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
 
+    async def entries_behind(self) -> int:
+        """Its own etcd is asked last, so a slow answer of another's does not pass for a lag."""
+        others = [each for each in self._ledger.channels if each.address != self._own.address]
+        said = await asyncio.gather(*(each.status() for each in others))
+        newest = max((each.raft_applied_index for each in said if each), default=0)
+        own = await self._own.status(_TIMEOUT_S)
+        return max(0, int(newest - own.raft_applied_index)) if own else 0
+
     async def forget(self, log: str, seen: Needs) -> None:
         await forget_log(self._ledger, log, seen)
 
