@@ -317,8 +317,8 @@ async def test_a_host_that_starts_during_a_pause_agrees_with_the_others(c, monke
         meter._rows.add("noisy", QUOTA // 2 // c.config.shards)
         return meter
 
-    def report_to(meter, changes, report_to=UsageMeter.report_to):
-        report_to(meter if meter.size else holding_its_part(meter), changes)
+    def report_to(meter, *where, report_to=UsageMeter.report_to):
+        report_to(meter if meter.size else holding_its_part(meter), *where)
 
     monkeypatch.setattr(UsageMeter, "report_to", report_to)
     for host in c.hosts.values():

@@ -194,17 +194,28 @@ def freeze_in_mid_write(cluster, name):
     return writing
 
 
+def calls_in(trace):
+    """Each call of any thread or process that succeeded, with its first and last lines."""
+    begun = {}
+    for end, line in enumerate(trace.read_text().splitlines()):
+        thread, text = line.split(None, 1)
+        if not text.startswith("<..."):
+            begun[thread] = end, text
+        if re.search(r"\) += 0", text) and thread in begun:
+            yield *begun.pop(thread), end
+
+
 def drop_unsynced(folder, traces):
-    """Only a file that was synced, renamed, and then had its folder synced, stays."""
-    safe = set()
-    for thread in traces.iterdir():
-        synced, renamed = set(), []
-        for line in re.findall(r"(?m)^.*\) += 0", thread.read_text()):
-            if line.startswith("fsync"):
-                synced.add(path := re.search("<(.*)>", line)[1])
-                safe.update(each for each in renamed if os.path.dirname(each) == path)
-            elif (paths := re.findall('"(.*?)"', line))[0] in synced:
-                renamed.append(paths[1])
+    """Only a file that was synced, renamed, and then had its folder synced, stays. Each of those
+    must have ended before the next began."""
+    safe, synced_at, renamed_at = set(), {}, {}
+    for began, call, ended in calls_in(traces / "all"):
+        if call.startswith("fsync"):
+            synced_at[path := re.search("<(.*?)>", call)[1]] = ended
+            earlier = (each for each, at in renamed_at.items() if at < began)
+            safe.update(each for each in earlier if os.path.dirname(each) == path)
+        elif synced_at.get((paths := re.findall('"(.*?)"', call))[0], began) < began:
+            renamed_at[paths[1]] = ended
     dropped = [path for path in folder.glob("*/*") if str(path) not in safe]
     for path in dropped:
         path.unlink()
@@ -219,8 +230,8 @@ async def test_a_power_cut_everywhere_leaves_each_confirmed_blob_on_a_majority(
     for name in trio.members:
         (tmp_path / name).mkdir()
         calls = "-e", "trace=fsync,/^rename", "-e", "inject=fsync:delay_enter=20000"
-        where = "-o", tmp_path / name / "thread", "-p", str(blob_server(trio, name).pid)
-        tracers.append(await spawn("strace", "-ff", "-y", *calls, *where, stderr=PIPE))
+        where = "-o", tmp_path / name / "all", "-p", str(blob_server(trio, name).pid)
+        tracers.append(await spawn("strace", "-f", "-y", *calls, *where, stderr=PIPE))
         assert b"attached" in await tracers[-1].stderr.readline()
 
     async def write(writer):
