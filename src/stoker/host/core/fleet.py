@@ -287,7 +287,8 @@ class FleetHealth:
 
     def _tell(self, server: InstanceState, now: float) -> None:
         willing = server.load is not None and not server.load.refusing
-        up = willing and server.usable
+        # A step that went to a restarted instance before its loss was handled would be sent again.
+        up = willing and server.usable and server.instance.name not in self._newly_lost
         if up != server.up:
             server.up = up
             if up:
