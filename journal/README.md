@@ -33,6 +33,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [What the policy achieves, and what each mechanism is worth](policy-results.md)
 - [One price for each step](prices.md)
 - [Pausing agents after long calls](pauses.md)
+- [Moving a reply that is under way](moving-replies.md)
+- [Shared prefixes on a GPU](shared-prefixes-on-a-gpu.md)
 - [Rebuilding the policy: hosts and the global controller](policy-two-levels.md)
 - [One line for the door and the gate, and a budget of late steps](policy-one-line.md)
 - [Two levels of control, and where a central scheduler really fails](two-levels.md)

@@ -53,5 +53,5 @@ With a store, the options hardly matter on the fan-outs. On the trace a p99 rest
 
 ## What could not be run
 
-- **Whether engines read a shared prefix once for a batch.** One try to borrow a GPU for that measurement got no machine. So placement by shared prefix is not built, though a model gave it 2.8 against the peer's 4.1 on `gpu-prefixes`.
+- **Whether engines read a shared prefix once for a batch.** One try to borrow a GPU for that measurement got no machine. [A later one did](shared-prefixes-on-a-gpu.md).
 - **One real engine reading what another stored.** That needs GPUs too. The probe in [prices.md](prices.md) assumes that `cached_tokens` counts blocks that came from a store. vLLM's pull request 33290 defines it as local hits plus external ones.

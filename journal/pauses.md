@@ -36,3 +36,18 @@ All are single runs in the rig, on seed 1 unless another is named. A cell of thr
 - **Admission that never opened again.** Pauses keep a pool exactly at its limit, and a line of tickets moved only under the limit. After five minutes the line's age made admission stricter still. At the usual load of `gpu-prefixes`, on seed 2, that gave 23,138 refusals and a p99 of 22.8, while the fleet had room. A pausing pool now admits up to 1.4 times its limit whatever the line, which gave 232 refusals and 4.4. **The same latch may be what took `shared-prefixes` from 1.4 to 10.0**, but pools that do not pause were left as they were.
 - **Pausing sooner,** at 0.9 or 0.93 of the limit, gained nothing in p99 and cost 1 to 2% of the steps.
 - **An agent with endless slack** paused for 1,000 s while its siblings worked. Each pause is now bounded too.
+
+## Where sandboxes are the limit
+
+A sandbox's queue is the best place to wait while it can tell short calls from long ones. If one tool's calls are either, with nothing to show which, the short ones wait behind the long. A pause needs no guess, so `sandbox_pauses = 1` lets agents pause for room in the sandboxes too.
+
+The runs are of `peak` at 0.01 in the rig, with a fifth of the sandboxes three times slower. Half of the calls of `tests` take 0.6 s, and half 20 s. The sessions open idle, and ask for more than the sandboxes have.
+
+| With 5 sandboxes of 44 slots | Short steps | Steps a second | Slowdown p99 |
+|---|---|---|---|
+| No pauses | 75 | 55.4 | 2.3 |
+| Pauses at a share of the pool's limit, which falls while steps are late | 8.9 | 39.2 | 3.3 |
+| A bound session pauses for its own sandbox | 4.8 | 40.4 | 3.7 |
+| The share rises more slowly | 3.5 | 40.9 | 3.4 |
+
+With 10 sandboxes of 16 slots, the second row took short steps from 317x to 3.1x, and steps from 39 to 25 a second. A queue that is nearly always empty needs idle slots, and paused agents lose their contexts, so their next model step is late. **It is off,** since it costs a quarter of the steps and still misses 3x. The slow sandbox also ends up with no work at all.

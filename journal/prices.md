@@ -92,13 +92,61 @@ The peer had `host_cache_hit_weight=1` and `decode_active_request_weight=30`, an
 
 **The limit.** The model gives 3.0, 3.2 and 1.8 if each turn's future is known. Its bound for any scheduler, with free moves and no recomputing, is 1.25, 1.5 and 1.2. The fan-outs already use about 87% of the servers' time, so little is left for lightly loaded servers.
 
+## Becoming the default
+
+The figures above were those of prices on trial. A cell here is slowdown p99 in the rig, from one run, on 16 servers for the trace and 8 or 10 for the others.
+
+**The gap between the rig and the whole simulator was the size of the fleet.** The rig had run on 16 servers, and the simulator on 8. At 8, with one seed and window, the rig gave 6.21 and 4.97, and the simulator 5.84 and 4.88.
+
+| Each row adds to the one above | trace, seeds 1 and 3 | prefixes | peak | The trace's longest stall after its cold start, s |
+|---|---|---|---|---|
+| On trial | 4.81, 5.14 | 4.59 | 2.41 | 151, 177 |
+| One set of books for the store | 4.26, 3.87 | 4.50 | | 213, 141 |
+| A toll on backlogs, one slice to find a context, and no slices after 30 s | 4.24, 3.68 | 4.40 | 2.45 | |
+| [Replies move](moving-replies.md), and a doubtful chat asks its home first | 3.84, 3.77 | 4.32 | 2.11 | 32, 50 |
+
+- **The store's books.** Each controller had pictured its own part of the store. But a store evicts by the whole pool's writes. Brief turns end on lightly loaded servers, which thought that they had room, and never refreshed. Now controllers report what their chats take, and the global controller publishes the age of eviction and the worth that is kept. On the trace that age was up to 30% below the true one. Waste has leverage in a closed loop: in the model, 2% more throughput was worth 6% of p99.
+- **Cold prompts piled up.** A server with a backlog loses its other steps, so its sum of prices falls to nothing, and every further cold prompt chose it. One had 430 s of prefill waiting, beside servers with 50 s.
+- **A store's size** is seldom stated rightly. A returning chat's last server says whether it should still be there, and each surprise moves the size by 4%. In a small test with no size stated, prefill was 1.05 times the need, against 1.00 with the true size and 1.13 with no refreshes. With three times the true size, ten minutes were too few to gain anything.
+- **Wrong guesses.** The rule that takes two misses for an emptied cache seems to have fired in overload and forgotten the paused contexts, and prefill was 1.47 times the need. Then a miss that the books had predicted still shrank the store, to a quarter. Filling 95% of the slots, and not 88%, took `gpu-prefixes` from 4.4 to 4.7, so that is only for crowds.
+- **Tenants.** Two tenants with weights 3 and 1 each asked for more than four servers had. They got 43.1 and 24.3 steps a second with prices, and 43.4 and 24.6 without. The lighter one's short steps went from 3.1x to 11.6x, since its cheap steps queued on full servers. Passing on a step that has waited 0.6 s brought that to 6.0x. Beside a flooding tenant, ordinary users had a p99 of 2.21 with prices and 2.45 without.
+- **32 hosts** on 10 servers gave 4.76 on `gpu-prefixes`, against 4.32 with two. Each then has only 23 agents.
+- **False stalls.** A reply that was still running at the end of a run with no faults now counts as in service until then, under every policy.
+- **Overload,** at twice the sessions with disks, as short steps / longest stall / steps a second against the peer's: `gpu-peak` gave 1.8 / 236 / 58.2 against 59.6, and `gpu-prefixes` 2.5 / 319 / 24.5. `gpu-trace` gave 3.0 / 838 / 16.9 against 17.8. Its stalls that began after the first 1,000 s were at most 368 s. Those were on seed 1, before the last changes.
+
+[The benchmarks](../docs/policy-benchmarks.md#with-a-shared-store) have the runs on fresh seeds. `gpu-prefixes` also ran in the whole simulator, on 16 servers and seed 8101, before placement by prefix: its p99 was 4.52, its short steps 1.75 and its longest stall 35 s.
+
+### With no store, again
+
+`prices_without_store` stays off. It gave 5.94 against 6.61 on `gpu-prefixes`, and 2.66 against 2.82 on `gpu-peak`, where the targets are 5.3 and 2.5. But it lost on overloaded draws:
+
+| Draw | 60912 | 60913 | 60914 | 60919 | 60922 | 60923 | 60930 | 60931 |
+|---|---|---|---|---|---|---|---|---|
+| p99 with it | 20.4 | 6.9 | 1.93 | 5.68 | **37.2** | **27.8** | **6.59** | 1.98 |
+| Without | 31.1 | 7.04 | 2.19 | 5.33 | 27.4 | 25.1 | 3.55 | 2.10 |
+
+So nothing of the earlier placement could be deleted.
+
+### Prefill lanes, and `production`
+
+`production` has no store, so it has no prices. It refused sessions while a third of its prefill was idle, since a lane counted as full at 55%. `LANE_WARM` is now 80%. [The benchmarks](../docs/policy-benchmarks.md#the-usual-loads-since-050) have the effect on other scenarios.
+
+That is not enough where the contexts of working agents outgrow the caches. These runs are `production` in the rig, at scale 0.02 with 47,000 sessions, seed 7003, a window of 800 s and no drain. Working contexts came to 1.1 to 1.2 times the caches. About 4% of the steps computed some 15,000 tokens again, their slices made short steps late, and so admission refused.
+
+| | p99 | Short steps | Steps a second | Refusals |
+|---|---|---|---|---|
+| As it is | 2.61 | 6.1 | 127 | 7,067 |
+| With no refreshes | 4.00 | 4.2 | 114 | 6,383 |
+| Keeping contexts up to 96% of a cache | 4.10 | 63 | 107 | 5,410 |
+| With misses under 1.3 s sent whole | 3.19 | 8.2 | 123 | 6,751 |
+
+So refreshes and slices are not the cause. Larger caches or a store should end it, but I ran neither.
+
 ## What is left
 
-**Prices were the default for an hour, and are off again.** The conditions for a default were that tenants keep their shares, and that a run on real processes confirms the gain. Neither had been measured, and turns of the trace still stood still for 150 s. Every figure above needs `--set cluster.policy_options.prices=1`.
-
-1. **Moving a reply that is under way.** It is not built. The model gives it 11% on `gpu-peak`, which is what that scenario lacks, and 6% elsewhere. `Tariff.review` already knows each reply's tokens and price, and could call `cheaper_peer` after every 300 tokens. The controller would abort the request, and offer the step with its token ids. Replies with tool calls need a parser that matches the engine's.
-2. **Measure** `gpu-peak` under `--sim`, a valid run on real processes, `gpu-measured`, several tenants with weights on a store, 32 hosts, and a priced step's CPU. None of these has been run.
-3. **Cold crowds on the trace.** A sliced prompt of minutes counts as a stall, and brief first turns wait at admission.
-4. **Pools with no store,** above. Only then can `Placement.chat` and `moves.py` go.
-5. **Probes through the gateway,** where no agent makes two calls.
-6. **Placement by shared prefix,** once a GPU has shown the saving. See [kv-router.md](kv-router.md#what-could-not-be-run).
+1. **Pools with no store.** Try prices there without pauses, which are the likely cause of those losses. Only then can `Placement.chat` and `moves.py` go.
+2. **Cold crowds on the trace.** When every session begins with a cold context, turns stand still for 2 to 3 minutes, and for 14 at twice the load.
+3. **A tenant beyond its share** has later short steps with prices than without.
+4. **Probes through the gateway,** where no agent makes two calls. A pool that serves only the gateway has no prices.
+5. **One real engine reading what another stored** has not been run. vLLM runs here only with a worker of our own, which has no connector's half. The probe rests on `cached_tokens` counting such blocks.
+6. **A priced step's CPU** was not measured by itself. Such a step is streamed, and its host mostly sends the whole chat.

@@ -11,6 +11,7 @@ from stoker.bench.runs import make_job
 from tests.policy.hosts import Host
 from tests.policy.office import in_office
 from tests.policy.test_overload import stalled_crowd
+from tests.policy.test_pauses import in_full_sandboxes
 from tests.policy.test_slots import fan_out_beside_users
 
 LONG_CONTEXTS = """
@@ -167,3 +168,8 @@ async def test_a_session_that_fans_out_again_leaves_others_prompt(office, monkey
             await office.work(users, "shell", 0.3, steps=1)
             await asyncio.sleep(1.1)
     assert office.ratios("user", 0.3)[-1] <= 3
+
+
+@known("a sandbox's queue cannot tell them apart, and `sandbox_pauses` is off")
+def test_a_tools_short_calls_stay_prompt_among_its_long_ones_in_full_sandboxes(tmp_path):
+    assert in_full_sandboxes(tmp_path)["short_steps"]["p99"] <= 3

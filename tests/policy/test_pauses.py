@@ -6,10 +6,13 @@ import pytest
 
 import stoker
 from stoker import sim
+from stoker.bench.harness import run_job
+from stoker.bench.runs import make_job
 from stoker.config import InstanceConfig
 from stoker.policy.base import BaseDispatcher, Parts
 from stoker.policy.default.concurrency import STALL_S
 from stoker.policy.default.pauses import STILL_S
+from tests.bench.tiny import write_tiny
 from tests.host.rig import Parrot, reach
 from tests.policy.hosts import Host
 from tests.policy.rig import ok
@@ -98,6 +101,22 @@ def test_a_paused_call_that_is_cancelled_leaves_no_trace():
     demands = host.tick().pools.values()
     assert not any(each.running or each.wanting or each.steps or each.paused_k for each in demands)
     assert not host.dispatcher.released(1000.0)
+
+
+def in_full_sandboxes(folder, *sets):
+    seconds = "[{share=0.5,min=0.3,max=1},{share=0.5,min=10,max=30}]"
+    sets = [
+        *sets, f"kinds.0.tools.tests.seconds={seconds}", "kinds.0.steps=20", "sandboxes.slots=24",
+        "models.slots=64", "models.prefill_tokens_per_s=50_000", "models.cache_tokens=2_000_000",
+        "load.sessions=60", "load.turns=50", "run={warmup_s=400,measure_s=300,drain_s=0}",
+    ]  # fmt: skip
+    return run_job(make_job(write_tiny(folder), sets, rig=True), folder, lambda line: None)
+
+
+def test_pauses_can_keep_short_calls_from_queueing_behind_their_tools_long_ones(tmp_path):
+    queued = in_full_sandboxes(tmp_path)["short_steps"]["p99"]
+    paused = in_full_sandboxes(tmp_path, "cluster.policy_options.sandbox_pauses=1")
+    assert paused["short_steps"]["p99"] < queued / 5
 
 
 class Pausing(BaseDispatcher):

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from stoker.policy.default.tables import ranks_by_age
 from stoker.protocol.costs import PRIOR
@@ -23,6 +24,16 @@ def test_the_limit_settles_near_what_the_pool_carries_though_hosts_are_unheard(g
         instances = [(SERVER, Load("m", costs=PRIOR, **{gauge: running / 3000}))]
         running = planner.plan([summary], instances, None, tick / 4).pools["model"].limit
     assert 2200 < running < 4200
+
+
+def test_lanes_with_full_caches_have_room_while_a_third_of_their_prefill_is_idle():
+    planner = AWARE.planner(setting())
+    load = Load("m", 400, cache_fill=1.0, prefill_busy=0.67, recompute=0.25, backlog_s=0.7)
+    load.costs = replace(PRIOR, stall=0.1)
+    for tick in range(1000):
+        summary = Summary("h", share=1.0, pools={"model": Demand(1500, 1500)})
+        plan = planner.plan([summary], [(SERVER, load)], None, tick / 4).pools["model"]
+    assert plan.limit > 1.1 * 1500
 
 
 @pytest.mark.parametrize(

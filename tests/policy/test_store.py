@@ -112,7 +112,6 @@ def test_siblings_go_where_their_prefix_is_being_read():
 
 def test_idle_users_contexts_outlast_ended_chats_even_if_no_size_is_stated(tmp_path, monkeypatch):
     sets = "models.host_cache_shared=true", "models.host_cache_tokens=200_000"
-    sets += ("cluster.policy_options.prices=1",)
     sets += "models.cache_tokens=100_000", "load.think_s={mean=40}", "load.sessions=50"
     assert play(tmp_path, *sets)["prefill_ratio"] < 1.02  # With no refreshes it is 1.13.
     scheduler = WATCHED.scheduler

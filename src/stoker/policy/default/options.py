@@ -30,11 +30,8 @@ class Options:
 
     pausing: float = 1
     interrupting: float = 1
+    prices: float = 1
 
-    prices: float = 0
-    """With a shared KV store, lowers p99 slowdown by a quarter to a half against the best router,
-    in simulation. It is off until a valid run on real processes has confirmed that. Turn it on to
-    try it on such a fleet. See journal/prices.md."""
     sandbox_pauses: float = 0
     """Where sandboxes are the limit and a tool's short calls look like its long ones, short steps
     went from 75x to 3.5x. It is off because that cost a quarter of the steps, and still misses 3x.
