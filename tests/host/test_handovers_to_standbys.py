@@ -49,7 +49,7 @@ async def finish(c, sessions):
     assert set(c.runs.values()) == {len(sessions)}
 
 
-@simulated(replay_early=True)
+@simulated()
 async def test_the_heir_replays_every_agent_first_and_runs_no_step(c, gate):
     sessions = await begin_drain(c)
     gate.is_open = True
@@ -61,14 +61,14 @@ async def test_the_heir_replays_every_agent_first_and_runs_no_step(c, gate):
     assert not c.hosts["host-1"]._rt.executor._runs
 
 
-@simulated(replay_early=True)
+@simulated()
 async def test_a_drain_does_not_wait_for_ever_for_a_slow_heir(c, gate):
     sessions = await begin_drain(c)
     await reach(lambda: not c.hosts["host-0"].shards, within_s=2 * offers.WAIT_S_MAX + 5)
     await finish(c, sessions)
 
 
-@simulated(replay_early=True)
+@simulated()
 async def test_a_host_that_is_asked_to_stop_hands_over_before_its_time_is_up(c, gate):
     sessions = await open_one_a_shard(c)
     assert STOP_S / 2 < await took_s(c.hosts["host-0"].drain()) < STOP_S - 1
@@ -76,7 +76,7 @@ async def test_a_host_that_is_asked_to_stop_hands_over_before_its_time_is_up(c, 
     await finish(c, sessions)
 
 
-@simulated(replay_early=True, hosts=3, shards=6)
+@simulated(hosts=3, shards=6)
 async def test_a_shard_is_offered_to_another_if_its_heir_is_lost(c, gate):
     sessions = await begin_drain(c)
     c.kill("host-2")
@@ -85,7 +85,7 @@ async def test_a_shard_is_offered_to_another_if_its_heir_is_lost(c, gate):
     await finish(c, sessions)
 
 
-@simulated(replay_early=True)
+@simulated()
 async def test_the_heir_takes_over_as_usual_if_the_owner_is_lost(c, gate):
     sessions = await begin_drain(c)
     c.kill("host-0")
@@ -93,7 +93,7 @@ async def test_the_heir_takes_over_as_usual_if_the_owner_is_lost(c, gate):
     await finish(c, sessions)
 
 
-@simulated(replay_early=True)
+@simulated()
 async def test_the_owner_keeps_its_shards_if_the_drain_is_undone(c, gate):
     sessions = await begin_drain(c)
     shards = set(c.hosts["host-0"].shards)

@@ -34,7 +34,7 @@ async def finish(c, sessions, size=60_000):
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("seed", range(3))
-@simulated(replay_early=True, slots=200, hosts=4, shards=24)
+@simulated(slots=200, hosts=4, shards=24)
 async def test_a_lost_hosts_sessions_go_on_with_no_replay(c, fault, seed):
     sessions = await open_crews(c, ids_on(c, "host-0", 12))
     await asyncio.sleep(21 + 21.37 * seed)
@@ -45,7 +45,7 @@ async def test_a_lost_hosts_sessions_go_on_with_no_replay(c, fault, seed):
     assert not c.counters()["entries_replayed"]
 
 
-@simulated(replay_early=True, slots=200, hosts=4, shards=48)
+@simulated(slots=200, hosts=4, shards=48)
 async def test_the_work_is_spread_evenly_even_if_one_host_lacks_many_shards(c):
     sessions = await open_crews(c, ids := ids_on(c, "host-0", 30))
     await asyncio.sleep(30)
@@ -62,7 +62,7 @@ async def test_the_work_is_spread_evenly_even_if_one_host_lacks_many_shards(c):
     await finish(c, sessions)
 
 
-@simulated(replay_early=True, slots=200)
+@simulated(slots=200)
 async def test_an_owner_that_stutters_keeps_its_shards(c):
     sessions = await open_crews(c, ids_on(c, "host-0", 3))
     await asyncio.sleep(20)
@@ -75,7 +75,7 @@ async def test_an_owner_that_stutters_keeps_its_shards(c):
     await finish(c, sessions)
 
 
-@simulated(replay_early=True, slots=200)
+@simulated(slots=200)
 async def test_a_cheap_or_brief_turn_gets_no_copy_and_a_copy_ends_after_its_turn(c):
     await (await c.user.open("once", {"seconds": 30})).result()
     await (await c.user.open("once", {"seconds": 0.3, "size": 500_000})).result()
@@ -89,7 +89,7 @@ async def test_a_cheap_or_brief_turn_gets_no_copy_and_a_copy_ends_after_its_turn
 
 
 @pytest.mark.parametrize("seed", range(2))
-@simulated(replay_early=True, slots=200, hosts=3, shards=12)
+@simulated(slots=200, hosts=3, shards=12)
 async def test_a_rolling_restart_replays_nothing_while_an_agent_waits(c, seed):
     sessions = await open_crews(c, [f"s{n}" for n in range(12)], size=100)
     await asyncio.sleep(8 + seed)

@@ -13,7 +13,7 @@ import click
 
 from tests.sim.framed import run_framed_moving_trial, run_framed_trial
 from tests.sim.moving import run_moving_trial
-from tests.sim.trial import run_early_trial, run_trial
+from tests.sim.trial import run_trial
 
 
 def outcome(seed, run=run_trial):
@@ -29,9 +29,8 @@ def outcome(seed, run=run_trial):
 @click.option("--jobs", default=2)
 @click.option("--moves", is_flag=True, help="While shards move between cells.")
 @click.option("--frames", is_flag=True, help="With the log in frames.")
-@click.option("--early", is_flag=True, help="With heirs that replay before a handover.")
-def main(first, count, jobs, moves, frames, early):
-    run = run_moving_trial if moves else run_early_trial if early else run_trial
+def main(first, count, jobs, moves, frames):
+    run = run_moving_trial if moves else run_trial
     if frames:
         run = run_framed_moving_trial if moves else run_framed_trial
     logging.disable(logging.WARNING)

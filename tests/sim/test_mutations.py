@@ -5,10 +5,13 @@ from contextlib import suppress
 
 import pytest
 
+from stoker.host.core.backlog import Backlog
 from stoker.host.core.sessions import SessionHandler
 from stoker.host.shards.compaction import Compactor
+from stoker.host.standby import follower
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.committer import Committer
+from stoker.host.storage.records import Spilled
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.sandbox.state import SandboxState
 from stoker.sim.ledger import LedgerClient
@@ -117,6 +120,23 @@ def sweep_blobs_that_are_under_way(patch):
     patch.setattr(ShardBlobs, "name", name_and_forget)
 
 
+def lose_the_records_that_a_copy_lacks(patch):
+    count = follower.records_to_add
+    patch.setattr(follower, "records_to_add", lambda *args: count(*args) and 0)
+
+
+def trust_a_copy_that_the_log_no_longer_joins(patch):
+    def count(copy, through, found):
+        later = (seq > max(through, copy.begun.seq) for seq in found.seqs)
+        return sum(later) if copy.session and Spilled not in map(type, found.tail) else None
+
+    patch.setattr(follower, "records_to_add", count)
+
+
+def serve_a_session_before_its_row_is_read(patch):
+    patch.setattr(Backlog, "__contains__", lambda self, id: id in self.sessions)
+
+
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("mutate", "kind"),
@@ -132,6 +152,9 @@ def sweep_blobs_that_are_under_way(patch):
         (skip_the_lease_wait, "two_holders"),
         (keep_a_cancelled_calls_state, "wrong_state"),
         (reuse_a_wrong_cache_block, "wrong_answer"),
+        (lose_the_records_that_a_copy_lacks, "wrong_copy"),
+        (trust_a_copy_that_the_log_no_longer_joins, "wrong_copy"),
+        (serve_a_session_before_its_row_is_read, "lost_value"),
     ],
 )
 def test_a_checker_catches(mutate, kind, monkeypatch):

@@ -29,6 +29,7 @@ RARE_PATHS = (
     "dropped_offered", "dropped_running",
     "releases", "revocations", "leases_waited_out", "sandbox_lease_lapses",
     "sandbox_revocations_read", "sandbox_needs_state", "sandbox_unbound",
+    "copies_used", "copies_wasted", "agents_from_copies",
 )  # fmt: skip
 
 

@@ -19,6 +19,7 @@ from stoker.protocol.grace import CLOCK_MARGIN
 from stoker.protocol.requests import Provisional
 from stoker.sim.ledger import LEDGER
 from tests.sim.app import SPEC, Sampler, make_app
+from tests.sim.copies import checking_copies
 from tests.sim.custody import watch_blobs
 from tests.sim.disks import DiskStorm
 from tests.sim.evidence import Evidence
@@ -48,6 +49,11 @@ KNOBS = {
     "stoker.host.shards.recovery.SLICE_GAP_S": 0.2,
     "stoker.host.shards.recovery.READ_SESSIONS": 1,
     "stoker.blobs.server.KEEP_S": 1.0,
+    "stoker.host.standby.choice.DEAR_S": 0.0,
+    "stoker.host.standby.choice.WORKED_S": 0.0,
+    "stoker.host.standby.feeder.PART_BYTES": 300,
+    "stoker.host.shards.rows.ROWS_A_READ": 1,
+    "stoker.host.shards.rows.HEAD_START_LOOK_S": 1.0,
 }
 NO_TRACEBACKS = SimpleNamespace(format_exception=lambda error: [repr(error)])
 
@@ -68,7 +74,7 @@ def instances(n):
 
 
 class Trial:
-    frame_log = replay_early = False
+    frame_log = False
 
     def __init__(self, seed, policy=None, hosts=None, shards=4, cells=None):
         self.rng = rng = Random(seed)
@@ -83,7 +89,6 @@ class Trial:
             shards=shards,
             cells=cells or rng.choice((1, 1, 1)),
             frame_log=self.frame_log,
-            replay_early=self.replay_early,
         )
         policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
         weather = sim.Weather(  # slow weather widens the windows that a fault can fall into
@@ -346,8 +351,9 @@ def run_trial(seed, script=Trial.storm, kind=Trial, **options):
 
     async def main():
         trials.append(kind(seed, **options))
-        async with asyncio.timeout(10 * FINISH_WITHIN_S), trials[0].talking():
-            await script(trials[0])
+        with checking_copies(trials[0].evidence):
+            async with asyncio.timeout(10 * FINISH_WITHIN_S), trials[0].talking():
+                await script(trials[0])
 
     knobs = Random(f"knobs {seed}")
     with ExitStack() as turned:
@@ -369,11 +375,3 @@ def run_trial(seed, script=Trial.storm, kind=Trial, **options):
 
 def _first_cause(error):
     return _first_cause(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
-
-
-class EarlyTrial(Trial):
-    replay_early = True
-
-
-def run_early_trial(seed):
-    return run_trial(seed, kind=EarlyTrial)

@@ -118,9 +118,7 @@ class Host:
             ctx, rt, self._owned_shards, self._open_ledger, program.versions()
         )
         self._cleanup = Cleanup(ctx, rt, peers, self._open_ledger)
-        self._feeder = Feeder(
-            rt, ctx.incarnation, peers.heirs if ctx.cluster.replay_early else dict
-        )
+        self._feeder = Feeder(rt, ctx.incarnation, peers.heirs)
         self._ownership = Ownership(
             ctx, peers, self._owned_shards, self._feeder, self._stopping.must_leave, self._on_moved
         )

@@ -203,8 +203,7 @@ class Ownership:
                 order.remove(busiest := max(order, key=self._holder.most_steps))
                 order.insert(0, busiest)
             allowed = self._sessions_allowed(lacks, slow)
-            may_wait = self._ctx.cluster.replay_early and allowed < inf and not slow
-            self._give(order[-surplus:], allowed, lacks if may_wait else {})
+            self._give(order[-surplus:], allowed, lacks if allowed < inf and not slow else {})
         self._standbys.offer(self._offers)
         # A head that names us but that we do not hold is a takeover whose answer was lost.
         wanted = mine.union(placement.share_out(orphans, self._heirs(orphans, lacks), lacks, me))
