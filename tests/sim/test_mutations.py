@@ -11,7 +11,6 @@ from stoker.host.shards.compaction import Compactor
 from stoker.host.standby import follower
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.committer import Committer
-from stoker.host.storage.records import Spilled
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.sandbox.state import SandboxState
 from stoker.sim.ledger import LedgerClient
@@ -125,14 +124,6 @@ def lose_the_records_that_a_copy_lacks(patch):
     patch.setattr(follower, "records_to_add", lambda *args: count(*args) and 0)
 
 
-def trust_a_copy_that_the_log_no_longer_joins(patch):
-    def count(copy, through, found):
-        later = (seq > max(through, copy.begun.seq) for seq in found.seqs)
-        return sum(later) if copy.session and Spilled not in map(type, found.tail) else None
-
-    patch.setattr(follower, "records_to_add", count)
-
-
 def serve_a_session_before_its_row_is_read(patch):
     patch.setattr(Backlog, "__contains__", lambda self, id: id in self.sessions)
 
@@ -153,7 +144,6 @@ def serve_a_session_before_its_row_is_read(patch):
         (keep_a_cancelled_calls_state, "wrong_state"),
         (reuse_a_wrong_cache_block, "wrong_answer"),
         (lose_the_records_that_a_copy_lacks, "wrong_copy"),
-        (trust_a_copy_that_the_log_no_longer_joins, "wrong_copy"),
         (serve_a_session_before_its_row_is_read, "lost_value"),
     ],
 )

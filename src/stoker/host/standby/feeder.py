@@ -11,7 +11,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.offers import Offer
 from stoker.host.shards.shard import Shard
 from stoker.host.standby import choice
-from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Outgoing, Part, Update
+from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Outgoing, Part, Update, segments_of
 from stoker.host.storage import packing, slicing
 from stoker.host.storage.records import Decided, Item, Record, Row
 from stoker.limits import MIB
@@ -73,10 +73,6 @@ class _Followed:
     copies: dict[str, _Copy] = field(default_factory=dict)
     stirred: dict[_Copy, None] = field(default_factory=dict)
     """The copies that have new records, or agents that were behind at the last update."""
-
-
-def _segments(row: Row | None) -> list[str]:
-    return row.segment_blobs() if row else []
 
 
 def _let_go(followed: _Followed) -> None:
@@ -236,7 +232,11 @@ class Feeder:
             self._close(link)
         work = Counter[ShardState]()
         for session in rt.state.working.values() if hosts else ():
-            if session.shard.owned and now > session.turn_began_s + choice.WORKED_S:
+            if (
+                session.turn
+                and now > session.turn.began_s + choice.WORKED_S
+                and session.shard.owned
+            ):
                 work[session.shard] += 1 + (session.tree.steps if session.tree else 0)
         for followed in [*self._shards.values()]:
             self._tidy(followed, is_working=followed.shard.state in work)
@@ -258,7 +258,7 @@ class Feeder:
         for id, copy in [*followed.copies.items()]:
             session = copy.session
             is_resting = session.turn is None and now > session.touched_s + RESTING_S
-            if session.row is not copy.row and _segments(session.row) == _segments(copy.row):
+            if session.row is not copy.row and segments_of(session.row) == segments_of(copy.row):
                 copy.row = session.row
             is_stale = session.row is not copy.row or shard.sessions.get(id) is not session
             if is_stale or is_resting or session.finishing or session.parked:
@@ -321,9 +321,9 @@ class Feeder:
         if session in self._resting_s or not session.history.journals:
             return False
         offer = self._offers.get(session.shard.number)
-        if offer is not None and session.turn_began_s < offer.made_s:  # Later ones may never end.
+        if offer is not None and session.turn.began_s < offer.made_s:  # Later ones may never end.
             return True
-        has_worked = self._rt.now() > session.turn_began_s + choice.WORKED_S
+        has_worked = self._rt.now() > session.turn.began_s + choice.WORKED_S
         return has_worked and choice.replay_s(session.history) > choice.DEAR_S
 
     def _lacking_copies(self) -> list[SessionState]:
@@ -368,7 +368,7 @@ class Feeder:
         link, shard, history = followed.link, followed.shard, session.history
         copy = _Copy(next(self._serials), session, session.row, choice.replay_s(history))
         followed.copies[session.id] = link.unbuilt[copy.serial] = copy
-        segments = _segments(session.row)
+        segments = segments_of(session.row)
         link.update.begun = Begun(
             copy.serial, shard.number, session.id, shard.log.applied, segments
         )

@@ -17,7 +17,7 @@ from stoker.host.shards.recovery import Warm
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.takeover import Takeovers
 from stoker.host.shards.tombstones import generation_of
-from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Incoming, Update
+from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Incoming, Update, segments_of
 from stoker.host.storage import packing, slicing
 from stoker.host.storage.records import Opened, Spilled, outline
 from stoker.host.storage.stored import Stored
@@ -70,24 +70,28 @@ class _Followed:
 
 
 def records_to_add(copy: _Copy, through: int, found: Stored) -> int | None:
-    """How many of the last records in the ledger's log the copy lacks. None if it may lack others,
-    or has any that the ledger has not."""
-    session, row, seqs, began = copy.session, found.row, found.seqs, copy.begun.seq
+    """How many of the last records in the ledger's log the copy lacks. None if it is unfit."""
+    session, row = copy.session, found.row
     if session is None or not copies.is_sound(session) or found.damage:
         return None
-    first, uid = found.tail and outline(found.tail[0]), session.uid
-    if not (row.generation == generation_of(uid) if row else type(first) is Opened):
+    if row is not None:
+        is_same = row.generation == generation_of(session.uid)
+    else:
+        is_same = type(first := outline(found.tail[0])) is Opened and first.uid == session.uid
+    through = max(through, copy.begun.seq)
+    if not (is_same and _joins_the_log(copy, through, found)):
         return None
-    through, compacted = max(through, began), row.through if row else 0
-    if compacted > through or (row.segment_blobs() if row else []) != copy.begun.segments:
+    lacking = found.tail[bisect_right(found.seqs, through) :]
+    if segments_of(row) != copy.begun.segments or Spilled in map(type, lacking):
         return None
-    if type(first) is Opened and first.uid != uid:
-        return None
-    had = bisect_right(seqs, through)
-    in_both = seqs[bisect_right(seqs, began) : had]
-    if in_both != [*copy.seqs[bisect_right(copy.seqs, compacted) :]]:
-        return None
-    return None if Spilled in map(type, found.tail[had:]) else len(seqs) - had
+    return len(lacking)
+
+
+def _joins_the_log(copy: _Copy, through: int, found: Stored) -> bool:
+    """It lacks no record that is only in a chunk, and has none that the ledger has lost."""
+    seqs, compacted = found.seqs, found.row.through if found.row else 0
+    in_both = seqs[bisect_right(seqs, copy.begun.seq) : bisect_right(seqs, through)]
+    return compacted <= through and in_both == [*copy.seqs[bisect_right(copy.seqs, compacted) :]]
 
 
 class Follower:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from stoker.host.storage import packing
-from stoker.host.storage.records import Record
+from stoker.host.storage.records import Record, Row
 from stoker.protocol.standby import Copying
 
 UPDATE_S = 0.1
@@ -15,6 +15,10 @@ RESEND_S = 0.5
 RESENT_MAX = 64
 AHEAD_MAX = 1024
 """How many updates a standby keeps while it lacks an earlier one."""
+
+
+def segments_of(row: Row | None) -> list[str]:
+    return row.segment_blobs() if row else []
 
 
 class Begun(Struct, array_like=True):
