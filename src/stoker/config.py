@@ -156,10 +156,6 @@ class ClusterConfig(_Table, kw_only=True):
     stays small enough for a member to return under load. It is off because it adds 1 to 3 ms to a
     step. Turn it on for a cell of over a thousand steps a second. It can be turned off again. See
     journal/log-in-frames.md."""
-    replay_early: bool = False
-    """In a drain or a balance, the next owner replays a shard's working sessions while the last
-    still runs them, so they pause for less. It is off until it has run under the fault trials on
-    real processes. Turn it on if deploys pause long sessions. See journal/replaying-early.md."""
     lease_grace_s: Annotated[float, Meta(ge=0, le=600)] = 0.0
     """How long objects and their running methods outlast an outage of the ledger. `stoker init`
     sets it. It is off otherwise, since objects wait this long after every node has restarted at

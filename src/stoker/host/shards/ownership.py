@@ -206,8 +206,12 @@ class Ownership:
             self._give(order[-surplus:], allowed, lacks if allowed < inf and not slow else {})
         self._standbys.offer(self._offers)
         # A head that names us but that we do not hold is a takeover whose answer was lost.
-        wanted = mine.union(placement.share_out(orphans, self._heirs(orphans, lacks), lacks, me))
-        await self._take(heads, wanted.difference(self._holder.held()))
+        heirs = self._heirs(orphans, lacks)
+        wanted = mine.union(placement.share_out(orphans, heirs, lacks, me))
+        wanted.difference_update(self._holder.held())
+        if working := wanted.intersection(heirs):  # They go first, since most shards are idle.
+            await self._take(heads, working)
+        await self._take(heads, wanted - working)
 
     def _heirs(self, orphans: list[int], able: Collection[str]) -> dict[int, str]:
         """A shard that was let go with no offer has none, or balancing might never end."""
