@@ -75,6 +75,19 @@ async def test_an_owner_that_stutters_keeps_its_shards(c):
     await finish(c, sessions)
 
 
+@pytest.mark.parametrize("seed", range(4))
+@simulated(slots=200)
+async def test_a_client_leaves_a_silent_host_about_when_its_shards_do(c, monkeypatch, seed):
+    (session,) = await open_crews(c, ids_on(c, "host-0", 1))
+    monkeypatch.setattr(c.user._failover._hosts[0].link, "owns", lambda _: True)
+    await asyncio.sleep(10)
+    waiting = asyncio.create_task(session.result())
+    await asyncio.sleep(3 + seed / 8)
+    c.pause("host-0")
+    assert await took_s(reach(lambda: c.user._failover._hosts[1].attempts)) < 1.1
+    waiting.cancel()
+
+
 @simulated(slots=200)
 async def test_a_cheap_or_brief_turn_gets_no_copy_and_a_copy_ends_after_its_turn(c):
     await (await c.user.open("once", {"seconds": 30})).result()

@@ -172,7 +172,7 @@ class Failover:
         host, outage, doubt = None, None, doubt or Doubt()
         while True:
             host = self._choose(session, instead_of=host)
-            attempt = self._attempt(host, wait_s, outage)
+            attempt = self._attempt(host, session, wait_s, outage)
             try:
                 answer = await host.make(attempt, request(host.link))
             except Unavailable as error:
@@ -193,7 +193,7 @@ class Failover:
         while True:
             host = self._choose(request.session, instead_of=host)
             request = replace(request, after=after, cursor_at=at, tokens_after=text)
-            attempt = self._attempt(host, HEARTBEAT_S, outage)
+            attempt = self._attempt(host, request.session, HEARTBEAT_S, outage)
             try:
                 async with aclosing(host.link.follow(request)) as batches:
                     while True:
@@ -202,7 +202,8 @@ class Failover:
                             raise Unavailable("it closed the stream")
                         if outage:
                             outage.end()
-                            outage, attempt = None, self._attempt(host, HEARTBEAT_S, None)
+                            outage = None
+                            attempt = self._attempt(host, request.session, HEARTBEAT_S, None)
                         for item in batch:
                             if isinstance(item, TextCursor):
                                 text = item.value
@@ -216,12 +217,15 @@ class Failover:
             except Unavailable as error:
                 outage = await self._back_off(outage, attempt, error)
 
-    def _attempt(self, host: KnownHost, wait_s: float, outage: _Outage | None) -> Attempt:
+    def _attempt(
+        self, host: KnownHost, session: str, wait_s: float, outage: _Outage | None
+    ) -> Attempt:
         """A first try that a live host is working on has not failed, so only silence cuts it."""
         if outage is None:
-            return Attempt(host, wait_s, math.inf, min(self._timeout_s, self._connect_timeout_s))
+            silence_s = min(self._timeout_s, self._connect_timeout_s)
+            return Attempt(host, session, wait_s, math.inf, silence_s)
         soonest_s = asyncio.get_running_loop().time() + RETRY_MIN_S
-        return Attempt(host, wait_s, max(outage.deadline_s, soonest_s), outage.left_s)
+        return Attempt(host, session, wait_s, max(outage.deadline_s, soonest_s), outage.left_s)
 
     async def _back_off(
         self, outage: _Outage | None, attempt: Attempt, error: Unavailable
@@ -256,8 +260,10 @@ class Failover:
         if usable:
             return self._rng.choice(usable)
         # No other host is ready, as in a takeover. One that answers is better than a silent one.
-        heard = [host for host in self._hosts if not host.lost and host.quiet_ticks < SHUN_TICKS]
-        return self._rng.choice(heard or others or self._hosts)
+        return self._rng.choice(self._heard_hosts() or others or self._hosts)
+
+    def _heard_hosts(self) -> list[KnownHost]:
+        return [host for host in self._hosts if not host.lost and host.quiet_ticks < SHUN_TICKS]
 
     async def _enter_loop(self) -> None:
         """Tasks and sockets belong to one event loop. Start afresh if that has been closed, or is
@@ -288,6 +294,8 @@ class Failover:
             for host in self._hosts:
                 alone = alive == (not host.lost)
                 host.tick(SILENT_TICKS_ALONE if alone else SILENT_TICKS)
+                if host.quiet_ticks == SHUN_TICKS and (heard := self._heard_hosts()):
+                    host.ask_elsewhere(self._rng.choice(heard))
             self._retries.tick()
             if not self._retries.line and not any(host.attempts for host in self._hosts):
                 return
@@ -298,7 +306,8 @@ class Failover:
         await self._enter_loop()
         self._closed = True
         self._retries.allow(len(self._retries.line))
-        tasks = [task for task in (self._watcher, *(host.probe for host in self._hosts)) if task]
+        asking = (task for host in self._hosts for task in (host.probe, host.second_opinion))
+        tasks = [task for task in (self._watcher, *asking) if task]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)

@@ -16,7 +16,8 @@ from typing import TypeVar
 from stoker.client.errors import Unreachable
 from stoker.client.links import HostLink, HttpLink
 from stoker.client.transfers import TRANSFER, TransferProgress
-from stoker.errors import StokerError
+from stoker.errors import NotFound, StokerError
+from stoker.protocol.requests import ReadGeneration
 
 # Silence is counted in ticks, so that a stall of this process is not blamed on the hosts.
 TICK_S = 0.25
@@ -25,6 +26,8 @@ SHUN_TICKS = 4
 SILENT_TICKS = 6
 SILENT_TICKS_ALONE = 20
 """With no other host to go to, a slow one is given longer."""
+LAST_WORD_S = 0.03
+"""A host that was only stalled answers this client about when it answers another host."""
 FLOWING_TICKS = 4
 """Bytes that move in this many ticks show a slow link. A paused host's buffer fills sooner."""
 ATTEMPT_S = 30.0
@@ -39,9 +42,10 @@ class Attempt:
     `silence_s` without a sign of life."""
 
     def __init__(
-        self, host: "KnownHost", wait_s: float, deadline_s: float, silence_s: float
+        self, host: "KnownHost", session: str, wait_s: float, deadline_s: float, silence_s: float
     ) -> None:
         self.host = host
+        self.session = session
         self.wait_s = wait_s
         self.silence_s = silence_s
         same = weakref.ref(self)  # It must leave no cycle.
@@ -101,6 +105,7 @@ class KnownHost:
         self.long: dict[Attempt, None] = {}
         """The tries that have many bytes to move."""
         self.probe: asyncio.Task[None] | None = None
+        self.second_opinion: asyncio.Task[None] | None = None
         self._signs = _Signs()
 
     def share_signs(self) -> "KnownHost":
@@ -145,9 +150,7 @@ class KnownHost:
                 if attempt.idle_s >= attempt.wait_s + ATTEMPT_S:
                     attempt.cut_at(0)
         if self.quiet_ticks >= silent_ticks:
-            self.usable, self.lost, self.quiet_ticks = False, True, 0
-            self.abandon()
-            return
+            return self._give_up()
         if self.quiet_ticks >= SHUN_TICKS:
             self.usable = False
             for attempt in self.attempts:
@@ -159,9 +162,34 @@ class KnownHost:
             self._signs.probed_s = _now()
             self.probe = asyncio.create_task(self._probe())
 
+    def ask_elsewhere(self, other: "KnownHost") -> None:
+        """Leave it sooner if another host answers for one of the sessions that wait here. If this
+        one owns that session, the answer comes just as its shard is taken over."""
+        session = next((it.session for it in self.attempts if it.session), "")
+        if (
+            session
+            and not self.long
+            and (self.second_opinion is None or self.second_opinion.done())
+        ):
+            self.second_opinion = asyncio.create_task(self._ask_about(session, other))
+
+    async def _ask_about(self, session: str, other: "KnownHost") -> None:
+        heard_at = self.heard_at
+        with suppress(StokerError, TimeoutError):
+            async with asyncio.timeout((SILENT_TICKS - SHUN_TICKS) * TICK_S):
+                with suppress(NotFound):
+                    await other.link.ask(ReadGeneration(session, None))
+            await asyncio.sleep(LAST_WORD_S)
+            if self.heard_at == heard_at and self.quiet_ticks >= SHUN_TICKS:
+                self._give_up()
+
+    def _give_up(self) -> None:
+        self.usable, self.lost, self.quiet_ticks = False, True, 0
+        self.abandon()
+
     def abandon(self) -> None:
-        if self.probe is not None:
-            self.probe.cancel()
+        for task in filter(None, (self.probe, self.second_opinion)):
+            task.cancel()
         for attempt in self.attempts:
             attempt.cut_at(0)
 
