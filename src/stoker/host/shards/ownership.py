@@ -19,6 +19,7 @@ from stoker.host.shards import offers, placement
 from stoker.host.shards.heads import VERSIONS, Heads, batches
 from stoker.host.storage.records import Head, first_seq
 from stoker.ledger.interface import Items, LedgerUnavailable
+from stoker.system.stopping import wait_while
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +35,8 @@ DRAIN_GAP_MAX_S = 2.0
 """A round of a drain, or of a slow host, waits only for the replays, and at most this long."""
 LEAVING_S = 10.0
 """Hosts send shards to other cells at their own paces, so balance waits this long after each."""
+HEAD_START_S = 0.2
+"""Hundreds of idle shards would hold up the few with working sessions, so those go first."""
 TAKES_AT_ONCE = 12
 """Transactions. What is left waits for the next heartbeat, and a new plan."""
 
@@ -42,6 +45,7 @@ class ShardHolder(Protocol):
     """The host, as `Ownership` sees it."""
 
     def draining(self) -> bool: ...
+    def recovering(self) -> bool: ...
     def held(self) -> Mapping[int, int]:
         """The epoch of each shard that it runs or is still letting go of."""
 
@@ -209,9 +213,11 @@ class Ownership:
         heirs = self._heirs(orphans, lacks)
         wanted = mine.union(placement.share_out(orphans, heirs, lacks, me))
         wanted.difference_update(self._holder.held())
-        if working := wanted.intersection(heirs):  # They go first, since most shards are idle.
+        if (working := wanted.intersection(heirs)) < wanted and working:
             await self._take(heads, working)
-        await self._take(heads, wanted - working)
+            await wait_while(self._holder.recovering, self._now() + HEAD_START_S)
+            wanted -= working
+        await self._take(heads, wanted)
 
     def _heirs(self, orphans: list[int], able: Collection[str]) -> dict[int, str]:
         """A shard that was let go with no offer has none, or balancing might never end."""
