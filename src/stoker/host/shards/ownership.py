@@ -27,7 +27,7 @@ SESSIONS_AN_HEIR = 16
 """A working session waits while its next owner reads its log. So a host that still serves hands its
 shards over in rounds, with about this many for each host that takes some, or with one shard."""
 ROUNDS_OFFERED = 3
-"""The heirs make their copies for the next rounds meanwhile."""
+"""An heir makes the copies for these first, since that work would slow a takeover beside it."""
 BALANCE_GAP_S = 1.0
 """Balancing begins once no shard has moved or been replayed, and no host has come or gone, for this
 long. Its later rounds wait only for the replays, unless those are slow."""
@@ -35,7 +35,7 @@ DRAIN_GAP_MAX_S = 2.0
 """A round of a drain, or of a slow host, waits only for the replays, and at most this long."""
 LEAVING_S = 10.0
 """Hosts send shards to other cells at their own paces, so balance waits this long after each."""
-HEAD_START_S = 0.2
+HEAD_START_S = 0.35
 """Hundreds of idle shards would hold up the few with working sessions, so those go first."""
 TAKES_AT_ONCE = 12
 """Transactions. What is left waits for the next heartbeat, and a new plan."""
@@ -197,7 +197,9 @@ class Ownership:
         orphans = sorted(n for name, its in heads.owned.items() if name not in hosts for n in its)
         surplus = -lacks.get(me, -len(mine))
         self._peers.has_surplus = surplus > 0
-        self._offers = offers.still_fitting(self._offers, mine if surplus > 0 else (), lacks)
+        spare = mine & self._holder.held().keys() if self._offers and surplus > 0 else ()
+        self._offers = offers.still_fitting(self._offers, spare, lacks)
+        self._standbys.offer(self._offers)
         if surplus <= 0:
             self._in_rounds = False
         elif me not in lacks or not (orphans or self._now() < self._left_s + LEAVING_S):
@@ -208,7 +210,6 @@ class Ownership:
                 order.insert(0, busiest)
             allowed = self._sessions_allowed(lacks, slow)
             self._give(order[-surplus:], allowed, lacks if allowed < inf and not slow else {})
-        self._standbys.offer(self._offers)
         # A head that names us but that we do not hold is a takeover whose answer was lost.
         heirs = self._heirs(orphans, lacks)
         wanted = mine.union(placement.share_out(orphans, heirs, lacks, me))
@@ -251,33 +252,34 @@ class Ownership:
         offered to the `heirs`, each of which lacks so many shards."""
         if self._in_rounds and not sessions_allowed:
             return
-        sessions_to_offer = ROUNDS_OFFERED * sessions_allowed
+        if heirs and not self._offers:
+            self._offer(shards, ROUNDS_OFFERED * sessions_allowed, heirs)
+        unready = {it.heir for n, it in self._offers.items() if not self._is_ready(n, it)}
         for shard in reversed(shards):
             if sessions := self._holder.working_sessions(shard):
-                if heirs and sessions_to_offer > 0 and shard not in self._offers:
-                    self._offer(shard, heirs)
-                is_next, sessions_to_offer = sessions_to_offer > 0, sessions_to_offer - sessions
-                if sessions_allowed <= 0 or (heirs and not (is_next and self._is_ready(shard))):
+                offer = self._offers.get(shard)
+                must_wait = offer.heir in unready if offer else bool(self._offers)
+                if sessions_allowed <= 0 or (heirs and must_wait):
                     self._in_rounds = True
                     continue
                 sessions_allowed -= sessions
                 self._round_s = self._now()
             self._holder.give_up(shard)
 
-    def _offer(self, shard: int, lacks: dict[str, int]) -> None:
-        if heir := offers.heir_for(self._standbys.heir_of(shard), self._offers, lacks):
-            self._offers[shard] = offers.Offer(heir, self._now())
-            self._standbys.offer(self._offers)
+    def _offer(self, shards: list[int], sessions: float, lacks: dict[str, int]) -> None:
+        for shard in reversed(shards):
+            if sessions > 0 and (count := self._holder.working_sessions(shard)):
+                if heir := offers.heir_for(self._standbys.heir_of(shard), self._offers, lacks):
+                    self._offers[shard] = offers.Offer(heir, self._now())
+                sessions -= count
+        self._standbys.offer(self._offers)
 
-    def _is_ready(self, shard: int) -> bool:
+    def _is_ready(self, shard: int, offer: offers.Offer) -> bool:
         """Its heir has the copies, and the other hosts know that they are to leave it alone."""
-        if (offer := self._offers.get(shard)) is None:
-            return True
-        is_known = shard in self._peers.hosts[offer.heir].offered or not self._standbys.heir_of(
-            shard
-        )
+        standbys = self._standbys
+        is_known = shard in self._peers.hosts[offer.heir].offered or not standbys.heir_of(shard)
         is_overdue = self._now() > offer.made_s + offers.WAIT_S_MAX
-        return is_overdue or (is_known and self._standbys.is_ready(shard))
+        return is_overdue or (is_known and standbys.is_ready(shard))
 
     async def _take(self, heads: Heads, shards: Collection[int]) -> None:
         owners = {shard: heads.owner(shard) for shard in shards}

@@ -83,6 +83,7 @@ class Takeovers:
         """The sessions of a shard that this host has copies of."""
         self._rt = runtime
         self._await_claims = await_claims
+        self._began_s = 0.0
         self._unfinished: list[Shard] = []
         self._lacking: set[Shard] = set()
         """Those that wait for frames which no member has given."""
@@ -92,8 +93,13 @@ class Takeovers:
         self._unfinished = [s for s in self._unfinished if s.recovering and not s.damage]
         return bool(self._unfinished)
 
+    def is_busy_within(self, seconds: float) -> bool:
+        """It is busy, and began its last takeover no longer ago than this."""
+        return self._rt.now() < self._began_s + seconds and self.busy
+
     def recover(self, taken: list[Recovery]) -> Coroutine[None, None, None]:
         """Recover shards whose heads have just moved. It is `busy` from now."""
+        self._began_s = self._rt.now()
         for each in taken:
             self._unfinished.append(each.shard)
             self.replayer.watch(each.shard)

@@ -345,18 +345,23 @@ class Feeder:
             while (session := self._take_wanted()) is not None:
                 await self._send_history(self._shards[session.shard], session)
 
+    def _is_due(self, session: SessionState) -> bool:
+        """During a handover, the sessions that are staying wait."""
+        return not self._offers or session.shard.number in self._offers
+
     def _take_wanted(self) -> SessionState | None:
         free = [
             link
             for link in self._links.values()
             if link.has_room
             and link.stream.unacknowledged_bytes < UNACKNOWLEDGED_BYTES_MAX
-            and sum([copy.replay_s for copy in link.unbuilt.values()]) < AHEAD_S
+            and sum([it.replay_s for it in link.unbuilt.values() if self._is_due(it.session)])
+            < AHEAD_S
         ]
         for place in reversed(range(len(self._wanted))) if free else ():
             session = self._wanted[place]
             followed = self._shards.get(session.shard)
-            if followed and followed.link in free and not session.waking:
+            if followed and followed.link in free and self._is_due(session) and not session.waking:
                 del self._wanted[place]
                 is_here = session.shard.sessions.get(session.id) is session
                 if is_here and session.id not in followed.copies:

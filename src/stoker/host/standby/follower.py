@@ -23,11 +23,13 @@ from stoker.host.storage.records import Opened, Spilled, outline
 from stoker.host.storage.stored import Stored
 from stoker.protocol.standby import FORGOTTEN, Copied, Copying
 
-BUILDS_AT_ONCE = 4
+BUILDS_AT_ONCE = 3
 """For shards that are about to be handed over. Other copies are built one at a time."""
+HURRIED_YIELD_S, YIELD_S = 1.0, 20.0
+"""For how long each kind gives way to a takeover."""
 BUILD_LOOK_S = 0.005
 REST_S_MAX = 0.5
-"""After one of those it rests for as long as that took, to leave time for its own sessions."""
+"""After a copy that can wait, it rests for as long as that took, for its own sessions' sake."""
 FORSAKEN_S = 10.0
 """Copies outlast their owner's silence by this long, if no other host has taken their shard."""
 OFFER_KEPT_S = 2.0
@@ -241,12 +243,15 @@ class Follower:
 
     def _take_unbuilt(self) -> tuple[_Owner, _Copy] | None:
         self._unbuilt = [(owner, copy) for owner, copy in self._unbuilt if not copy.is_ended]
+        if not self._unbuilt or self._takeovers.is_busy_within(HURRIED_YIELD_S):
+            return None
         for place, (owner, copy) in enumerate(self._unbuilt):
             if copy.begun.shard in owner.hurried and self._building < BUILDS_AT_ONCE:
                 return self._unbuilt.pop(place)
-        if self._unbuilt and not self._building and not self._takeovers.busy:
-            return self._unbuilt.pop(0)
-        return None
+        is_hurried = any(owner.hurried for owner in self._owners.values())
+        if self._building or is_hurried or self._takeovers.is_busy_within(YIELD_S):
+            return None
+        return self._unbuilt.pop(0)
 
     async def _build(self, owner: _Owner, copy: _Copy) -> None:
         began_s = self._rt.now()
