@@ -1,6 +1,6 @@
 # Replaying before a handover
 
-**This design is unfinished, and off by default** (`replay_early`).
+**[Standbys](standbys.md) have replaced this design.** It is in commit `fa3fec0d`, behind `replay_early`.
 
 ## The problem
 
@@ -34,11 +34,6 @@ One of two hosts was drained, on real processes. The heir and its workers had on
 
 Every early run was used, no step ran twice, and every answer was right. The target of 0.3 s is missed. The framework's agents kept working during their early replays, so the heir had more to replay. I did not trace the waits that remain. Forty seeds of the simulated fault trials passed with it on, with 226 early runs.
 
-## What is left
+## Why it was replaced
 
-- Measure it under `production-mixed`, and on more than two hosts.
-- An early run is not fed while it waits, so the longer a shard takes to prepare, the more is left for the takeover. A second pass before `prepared` should shorten that.
-- Run the fault tests on real processes with it on, which needs a key for it in scenarios. The simulator's executor has no workers, so its trials (`python -m tests.sim.campaign --early`) cover offers and early reads, and not the reuse of runs. `tests/execution/test_early_replays.py` covers that.
-- The takeover still reads and decodes each history again, and the core still takes one event for each entry. Both grow with the session.
-- A drain takes longer, since its replays now come first. SIGTERM allows 25 s, which is less than an offer's 60 s.
-- A lost host gains nothing. A standby could be an early run that is fed from the log every second.
+An early run was not fed while it waited. The takeover read and decoded each history again, and the core took one event for each entry. A lost host gained nothing, and the simulator could not cover the reuse of runs.
