@@ -101,6 +101,20 @@ async def test_a_cheap_or_brief_turn_gets_no_copy_and_a_copy_ends_after_its_turn
         assert not (host._rt.executor._runs or any(host._follower.shards()) or host._feeder._links)
 
 
+@simulated(slots=200)
+async def test_a_standby_gives_its_copies_up_when_it_is_short_of_memory(c, monkeypatch):
+    sessions = await open_crews(c, ids_on(c, "host-0", 3))
+    standby = c.hosts["host-1"]
+    await reach(lambda: standby._follower.count == 3)
+    with monkeypatch.context() as short:
+        short.setattr(standby._rt.budget, "_own_share", lambda more=0: 0.8)
+        await reach(lambda: not standby._follower.count, within_s=1)
+        await asyncio.sleep(20)
+        assert c.counters()["copies_sent"] == 3
+    await reach(lambda: standby._follower.count == 3, within_s=2)
+    await finish(c, sessions)
+
+
 @pytest.mark.parametrize("seed", range(2))
 @simulated(slots=200, hosts=3, shards=12)
 async def test_a_rolling_restart_replays_nothing_while_an_agent_waits(c, seed):

@@ -209,7 +209,7 @@ class Host:
         }
 
     def _is_moving_shards(self) -> bool:
-        return self._owned_shards.recovering() or self._peers.has_surplus
+        return self._owned_shards.recovering() or self._peers.has_surplus or self._follower.busy
 
     async def drain(self) -> None:
         """While `run` goes on: hand the shards over, and finish the gateway's requests."""

@@ -61,7 +61,10 @@ class _Link:
     update: Update = field(default_factory=Update)
     """The next, as far as it is known."""
     unbuilt: dict[int, _Copy] = field(default_factory=dict)
-    has_room: bool = True
+    has_room: bool = False
+    """As the standby last said."""
+    hurried_from: int = 0
+    """The number of the first update to name all its present offers."""
 
 
 @dataclass(slots=True, eq=False)
@@ -123,8 +126,11 @@ class Feeder:
     def offer(self, offers: Mapping[int, Offer]) -> None:
         """These shards are about to be handed over, so each working session there gets a copy."""
         if offers != self._offers:
-            self._offers = dict(offers)
+            is_more, self._offers = offers.keys() - self._offers.keys(), dict(offers)
             self._review()
+            for link in self._links.values() if is_more else ():
+                link.hurried_from = link.stream.sent
+                self._send(link)
 
     def is_ready(self, shard: int) -> bool:
         """Whether a longer wait would gain the offered shard's sessions nothing."""
@@ -134,7 +140,8 @@ class Feeder:
         if (followed := self._shards.get(owned.state)) is None or followed.link.heir != heir:
             return False
         link, copies = followed.link, followed.copies
-        if any(copy.serial in link.unbuilt for copy in copies.values()):
+        is_told = link.stream.acknowledged > link.hurried_from
+        if not is_told or any(copy.serial in link.unbuilt for copy in copies.values()):
             return False
         lacking = (it for id, it in owned.sessions.items() if id not in copies)
         return not (link.has_room and any(map(self._wants_copy, lacking)))

@@ -32,6 +32,8 @@ REST_S_MAX = 0.5
 """After a copy that can wait, it rests for as long as that took, for its own sessions' sake."""
 FORSAKEN_S = 10.0
 """Copies outlast their owner's silence by this long, if no other host has taken their shard."""
+NEW_COPIES_LOAD_MAX, COPIES_LOAD_MAX = 0.6, 0.85
+"""Its own sessions come first."""
 OFFER_KEPT_S = 2.0
 """An offer ends just before the takeover."""
 ENDS_AT_ONCE, END_GAP_S = 4, 0.001
@@ -156,8 +158,15 @@ class Follower:
 
     def _answer(self, owner: _Owner) -> None:
         count = FORGOTTEN if owner.is_forgotten else owner.stream.count
-        copied = Copied(owner.stream.stream, count, [*owner.building], True)
+        copied = Copied(owner.stream.stream, count, [*owner.building], self._has_room(owner))
         self._rt.send(owner.address, copied)
+
+    def _has_room(self, owner: _Owner) -> bool:
+        """It will have to hold the sessions of a handover in any case."""
+        budget = self._rt.budget
+        if owner.hurried:
+            return not budget.is_spent
+        return budget.has_room_for(0) and budget.gauge.load < NEW_COPIES_LOAD_MAX
 
     def _apply(self, owner: _Owner, update: Update) -> None:
         for number in update.unfollowed:
@@ -271,6 +280,7 @@ class Follower:
         if copy.is_ended:
             return
         records = [record for grown in copy.grown for record in grown.records]
+        self._rt.budget.has_room_for(history.loaded_size)  # It counts before the next review.
         copy.session = copies.begin(copy.begun.id, history)
         self._rt.handle(CopyGrew(copy.session, records, copy.grown[-1].unrun))
         copy.parts, copy.grown = [], []
@@ -284,9 +294,11 @@ class Follower:
                     self._unfollow(number)
             elif self._ownership.has_gone_elsewhere(number, followed.through):
                 self._unfollow(number)
+        is_short = rt.budget.is_pressed or rt.budget.gauge.load > COPIES_LOAD_MAX
+        is_pressed = is_short and not self._takeovers.busy
         for owner in [*self._owners.values()]:
             is_forsaken = rt.now() > owner.heard_s + FORSAKEN_S
-            if is_forsaken:
+            if is_forsaken or (is_pressed and owner.copies and not owner.hurried):
                 self._forget(owner)
             if is_forsaken:
                 del self._owners[owner.incarnation]
