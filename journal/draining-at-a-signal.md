@@ -22,8 +22,12 @@ I first left partings out of backups, and a tester lost files by stopping every 
 
 A setting for the 25 s was left out: `stoker drain` still serves calls of any length.
 
+## Sessions with several agents
+
+A rolling deploy under `production-mixed` ran 161 steps twice in 24 sessions. A session's objects share one sandbox, and a drain holds its new calls back for only 2 s, then 4 s, in case a running call waits for one of them. With five agents some call was always running, so calls went on starting on the stopping node until its last second. They were cut off, the binding was revoked, and they began again 27 s after the signal. A stopping node has a deadline that ends any such wait, so there the hold now has no limit.
+
 ## What is left
 
-- The heir replays only after the owner has let go, so a host's drain still pauses each working session for its replay. [A design for that](replaying-early.md) is off by default.
+- A session's method calls wait for its longest running one, for up to 20 s. Only a binding for each object, or for each agent, would remove that.
 - A sandbox that gives up a running call at 20 s loses what that object's background programs wrote since its last call.
 - Streams of a stopping host break when it exits, and clients reconnect.

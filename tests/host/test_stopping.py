@@ -54,6 +54,34 @@ async def test_a_call_that_outlasts_the_drain_runs_again(c):
     assert await session.result() == "once@1" and c.runs["began once"] == 2
 
 
+@simulated()
+async def test_no_method_begins_on_a_sandbox_that_is_about_to_stop(c):
+    """The session's other agents must wait for its longest call, since they share its sandbox."""
+
+    @c.app.stateful
+    class Bench:
+        async def test(self, label: str, seconds: float) -> None:
+            c.runs[label] += 1
+            await asyncio.sleep(seconds)
+
+    @c.app.agent
+    async def team() -> None:
+        async def developer(n: int, seconds: float) -> None:
+            bench = Bench()
+            for round in range(4):
+                await bench.test(f"{n}.{round}", seconds)
+
+        await asyncio.gather(*map(developer, range(3), (6, 11, 17)))
+
+    await c.fault("kill", "node", list(c.running), 0.5)
+    session = await c.user.open("team")
+    await reach(lambda: c.runs)
+    await asyncio.sleep(1)
+    await c.stop(busy_node(c))
+    await session.result()
+    assert set(c.runs.values()) == {1} and not c.counters()["revocations"]
+
+
 @pytest.mark.parametrize("lacking", ["peer", "ledger"])
 @simulated()
 async def test_nothing_is_waited_for_that_nobody_could_take_over(c, lacking):

@@ -137,12 +137,13 @@ class Bindings:
         if lease.releasing or server.draining or leaving or is_unfit:
             self._state.leases_stuck[session] = None
             if unsaved.holds_its_sandbox(session, now, is_wanted=server.draining or leaving):
-                holds_back = leaving or self._holds_back(lease)
+                holds_back = leaving or server.node.member.stopping or self._holds_back(lease)
                 for step in list(lease.waiting):
                     if unsaved.would_save(step) or not holds_back:
                         self._dispatch.send(step, binding.instance)
                 return
-            if self._holds_back(lease):
+            # A call that began on a stopping node would probably be cut off, and run again.
+            if server.node.member.stopping or self._holds_back(lease):
                 self._ask_release(session, binding, server)
                 return
         lease.held_s = None
