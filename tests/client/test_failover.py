@@ -114,7 +114,7 @@ async def test_a_stream_resumes_with_no_gap_or_repeat(rig, fault):
         for message in (2, 3, "bye"):
             await session.send(message)
         assert [(event.seq, event.value) async for event in events] == [(2, 2), (3, 3)]
-    assert second.seen[0].after == 1
+    assert next(it for it in second.seen if type(it) is requests.ReadEvents).after == 1
 
 
 async def test_a_long_poll_leaves_a_paused_host_and_returns_when_it_wakes(rig):
