@@ -7,9 +7,11 @@ import pytest
 from stoker.host.shards.ownership import Ownership
 from stoker.host.storage.history import History
 from tests.host import test_ledger_space as space
-from tests.host.rig import make_app, simulated
+from tests.host.rig import make_app, reach, simulated
 from tests.host.test_absent_nodes import restart_all_on
 from tests.host.test_containment import plant
+from tests.host.test_standbys import ids_on, open_crews
+from tests.host.test_stopping import busy_node
 
 
 def known(reason):
@@ -52,3 +54,44 @@ async def test_an_error_in_a_record_or_in_ownership_ends_no_host(
     await asyncio.sleep(60)
     internal_errors.clear()
     assert c.hosts["host-0"] is host
+
+
+@known("a session's objects share one binding, which ends only with its last running call")
+@simulated()
+async def test_a_method_need_not_wait_for_another_objects_call_on_a_stopping_sandbox(c):
+    @c.app.stateful
+    class Bench:
+        async def test(self, seconds: float) -> None:
+            c.runs["began"] += 1
+            await asyncio.sleep(seconds)
+
+    @c.app.agent
+    async def team() -> None:
+        long = Bench().test(15)
+        await asyncio.sleep(4)
+        await Bench().test(0)
+        await long
+
+    await c.fault("kill", "node", list(c.running), 0.5)
+    await c.user.open("team")
+    await reach(lambda: c.runs)
+    stopping = asyncio.create_task(c.stop(busy_node(c)))
+    await asyncio.sleep(5)
+    began = c.runs["began"]
+    await stopping
+    assert began == 2
+
+
+@known("the old owner drops a shard's sessions, and their new standby replays them from the start")
+@simulated(slots=200)
+async def test_a_host_that_is_lost_just_after_it_took_shards_costs_no_replay(c):
+    await open_crews(c, ids_on(c, "host-0", 3))
+    await asyncio.sleep(20)
+    await c.hosts["host-0"].drain()
+    c.kill("host-0")
+    c.start("host-0")
+    await reach(lambda: c.counters()["copies_used"] == 3)
+    await reach(lambda: "host-0" in c.hosts and c.hosts["host-0"].ready)
+    c.kill("host-1")
+    await asyncio.sleep(3)
+    assert not c.counters()["entries_replayed"]
