@@ -89,6 +89,15 @@ async def test_a_client_leaves_a_silent_host_about_when_its_shards_do(c, monkeyp
 
 
 @simulated(slots=200)
+async def test_an_heir_does_not_wait_for_the_claims_of_a_node_that_has_ended(c):
+    await open_crews(c, ids_on(c, "host-0", 3))
+    await asyncio.sleep(12)
+    c.kill("instances-1")
+    c.kill("host-0")
+    assert await took_s(reach(lambda: c.counters()["copies_used"] == 3)) < 0.2
+
+
+@simulated(slots=200)
 async def test_a_cheap_or_brief_turn_gets_no_copy_and_a_copy_ends_after_its_turn(c):
     await (await c.user.open("once", {"seconds": 30})).result()
     await (await c.user.open("once", {"seconds": 0.3, "size": 500_000})).result()

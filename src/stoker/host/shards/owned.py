@@ -44,7 +44,7 @@ class OwnedShards:
         self.committer = Committer(
             ctx.ledger, ctx.errors, self._commit_tick, self._pause_s, runtime.after_commit, writer
         )
-        self.reconciler = Reconciler(runtime)
+        self.reconciler = Reconciler(runtime, lambda address: ctx.endpoint.refused(address))
         self.takeovers = Takeovers(
             runtime, self.reconciler.await_claims, ctx.founders or 1, ctx.cpu_s
         )

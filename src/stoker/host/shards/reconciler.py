@@ -24,7 +24,11 @@ NO_ROUND = 0
 
 
 class Reconciler:
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(
+        self, runtime: Runtime, has_ended: Callable[[str], bool] = lambda _: False
+    ) -> None:
+        """`has_ended`: whether nothing listens at a node's address."""
+        self._has_ended = has_ended
         self.membership_version: Callable[[], bytes | None] = lambda: None
         self.blob_shares: Callable[[], BlobShares | None] = lambda: None
         self._rt = runtime
@@ -90,7 +94,9 @@ class Reconciler:
         ask_s = now()
         deadline_s = ask_s + CLAIMS_WAIT_S
         try:
-            while now() < deadline_s and any(n.heard for a, n in nodes.items() if a in unheard):
+            while now() < deadline_s and any(
+                n.heard and not self._has_ended(a) for a, n in nodes.items() if a in unheard
+            ):
                 if now() >= ask_s:
                     ask_s = now() + ASK_AGAIN_S
                     self._sync(NO_ROUND, {s.number: s.epoch for s in shards if s.owned}, takeover)
