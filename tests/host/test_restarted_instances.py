@@ -16,7 +16,7 @@ def test_a_step_on_a_new_incarnation_is_not_taken_for_lost_with_the_old_one():
     def start(incarnation):
         node = EnrolledNode("n", "instances", "n:1", incarnation, (Instance("m", "llm", 4),))
         fleet.on_membership({"n": node}, frozenset(), 0.0)
-        fleet.on_report("n:1", Report(incarnation=incarnation, loads=[Load("m")]), 0.0)
+        fleet.on_report("n:1", Report(node="n", incarnation=incarnation, loads=[Load("m")]), 0.0)
 
     start("first")
     assert fleet.serves("llm")
