@@ -1,5 +1,5 @@
 """Compiles Stoker's one C module as a wheel is built. Without a compiler, the wheel lacks it, and
-model nodes take about a third more CPU for each streamed token."""
+model nodes take a little more CPU for each streamed token."""
 
 import os
 import shlex

@@ -1,22 +1,29 @@
 """The shortest path: events that repeat a plain one byte for byte, but for their text and counts.
 
-Such an event is plain too, so it needs no parsing. The comparing is done in C, and takes a tenth of
-the time. Where that was not compiled, `plain.py` reads them. See journal/cheap-tokens.md.
+Such an event is plain too, so it needs no parsing. The comparing is done in C, and takes a quarter
+of the time. Where that was not compiled, `plain.py` reads them. See journal/cheap-tokens.md.
 """
 
 import re
+from collections.abc import Callable
+from importlib import import_module
 
 from msgspec import Struct, json
 
 from stoker.engines.plain import read_run
 from stoker.protocol.deltas import Delta
 
+Scan = Callable[[bytes, tuple[bytes, ...], bytes, int], tuple[int, bytes, int, int, int, int]]
+"""Takes events, a form's literals and holes, and the reply's count of tokens so far. Of the first
+events that have the form, and whose counts go on from there, it returns their size, their texts as
+a JSON array, how many tokens they list, the last of those, and the last's counts of the reply's
+tokens and of all. If the size is 0, the rest means nothing."""
+
 try:
-    from stoker.engines import _repeats
+    scan: Scan = import_module("stoker.engines._repeats").scan
 except ImportError:
     FORM_TRIES = 0
 else:
-    scan = _repeats.scan
     FORM_TRIES = 8
     """After so many events in a row that repeat none, a stream's are no longer compared."""
 
