@@ -84,7 +84,25 @@ The shares are of all a group's cores, from the kernel's counters. Computing inc
 
 The late tokens were mostly those of starved VMs. The one with stand-ins that lost 18% of its cores had a p99 of 428 ms, and the other eleven had 157 to 223.
 
+### The cores, beside `peak`'s
 
+The whole `peak` ran next, on the same VMs and commit, with 16 hosts, 6 model nodes and 4 sandbox nodes. Its window was seconds 300 to 420, with no drain. A remote run always has TLS between its nodes.
+
+| | `peak` | `production` | Over `peak` | Above `peak`, µs a watched token |
+|---|---|---|---|---|
+| Steps a second | 5,850 | 5,656 | | |
+| Cores of Stoker and its ledger | 22.6 | 71.2 | **3.15**, where the aim is 2.5 | **60**, where the aim is 20 |
+| Hosts and their workers | 11.6 | 40.0 | 3.4 | 35 |
+| Model nodes | 2.9 | 20.7 | 7.0 | 22 |
+| Ledger | 4.3 | 4.9 | 1.1 | 1 |
+| Sandbox nodes | 3.5 | 5.4 | 1.5 | 2 |
+| Stand-ins, and users | 1.9, 0.6 | 27.6, 17.7 | | |
+| Memory of Stoker, GB | 34 | 107 | | |
+| Overhead p50 and p99, ms | 30, 117 | 62, 386 | | |
+
+The limit is about 25 cores: `peak`'s, and 3.2 µs for each of 816,000 tokens. The run took 2.8 times that.
+
+A host's profile is flat. The event loop and its system calls have 23% of it. Pushing text to other hosts has 12%, writing it to viewers 9%, and the links' framing and TLS about 15%. With 48 hosts and 36 model nodes, a batch has little text in it, so each more host makes every token dearer. A model node spends 32% reading its engines' streams, 19% in the loop, 8% sending to hosts and 8% on warming.
 
 ### Three replies were left wrong
 
@@ -122,6 +140,19 @@ Each fault has its short steps, from its start until 30 s after its end, and the
 - **A starved follower still cannot keep level with frames.** It falls 100,000 entries behind and copies the ledger, which is quick. In the later commit, hosts slow their tips for it. That cost 12 ms at the median meanwhile, and did not spare it the copy.
 - **A member that was away or slow keeps deleted blobs.** It held 5.3 to 6.3 GB where the leader held 4.0 to 4.4.
 - The first run of frames found three faults that the second no longer has. A restarted member copied 13,000 blobs that it did not need. A member with a slow disk grew to 3.7 GB. And one process limited the copy of blobs to 84 MB/s.
+
+## A rehearsal with sessions of 2 MB
+
+I prepared part of `production-real-size` on the log's 13 VMs and two for the load, at `3d3f293a` with frames. I stopped it after 16 minutes, before any turn of the run itself.
+
+| | Rate | The limit | Room on a member |
+|---|---|---|---|
+| 300,000 stored sessions of 4 KB | 650 a second | The 24 hosts, at 0.8 core each. That is 30 ms of CPU for a session of three steps | 0.57 KB in etcd, and a blob of 2.9 KB |
+| 13,000 chats of 2 MB | 28 a second, in 7,400 steps | The 12 stand-ins and 12 model nodes, at 0.9 core each. Each call sends and parses the whole chat | About 0.55 MB each |
+
+The blob servers took 0.1 to 0.4 core, where they had been the limit at 19 such sessions a second. The model nodes held 34 GB after 8,600 chats, since every chat fits the stand-ins' caches.
+
+An empty member then copied the newest 5.8 GB in 34 s, and small blobs at 4,300 a second. So a million will take it about four minutes. It stopped at 300,000 of 338,000, since I had left its old data on the disk, and its log said why.
 
 ## What the harness needed
 
