@@ -7,9 +7,9 @@ One machine of 32 cores [holds 0.22 of `production`](where-the-time-goes.md), an
 1. Is the whole `production` valid, with its 40,000 sessions all watched? What are its p99 slowdown and its time to the first token, where does its time go, and how many times the cores of `peak` does it take? It needs about 50 cores for Stoker and 35 for the stand-ins and viewers, in processes that must each stay well under one core.
 2. At a full cell's load, does the log in frames hold with a real network and a disk for each member? What happens when a follower is starved, the leader is away, a disk is slow, a member loses power, and one is replaced by an empty one? How do keys do on the same machines?
 
-**The whole `production` ran valid, on 71 cores of Stoker's, but its p99 slowdown was 3.35.** Once the caches were full, the gate held a few turns for many minutes. Every answer was right, and three replies were left wrong on their viewers' screens. **Frames held through every fault of a member,** with short steps of at most 2.2 where keys reached 4.0, and cost nothing at the median.
+**The whole `production` ran valid twice, on 71 and 77 cores of Stoker's, and every answer was right. But the fleet does not keep up once its caches are full.** The first run had a p99 slowdown of 3.35, since the gate held a few turns for many minutes, and it left three replies wrong on their viewers' screens. [The second](#the-second-valid-run) had 1.15 and no wrong text, but only because its gate shut as the window ended. **Frames held through every fault of a member,** with short steps of at most 2.2 where keys reached 4.0.
 
-Each run was made once. The reports are in `benchmarks/results/production-on-machines.jsonl`.
+All this took 625 core-hours. Each run was made once. The reports are in `benchmarks/results/production-on-machines.jsonl`.
 
 ## The machines
 
@@ -108,6 +108,61 @@ A host's profile is flat. The event loop and its system calls have 23% of it. Pu
 
 They were among about four million. Each ended within a second of a move of its shard, which a starved host had given away. In two, the heir was the first to deliver the reply. In the third, the old host delivered it 30 ms after it ended, and then let the shard go. Each viewer had every timed mark of its reply, so I infer that it missed only the end. Hosts gave away 6,400 shards in that run.
 
+## The second valid run
+
+This is `bba3283f` with `cluster.frame_log=true`, and with the two changes to the policy that landed as `107289ac` and `187cdca7`. The first counts a prefill lane as full at 80%, where it had been 55%. The seed, the window, the layout and 34 of the 36 VMs were the same. Faults began at second 1,409, so these figures are of the run as if it had ended at second 1,405. Then 1,189 of 17,658 turns were unfinished, and count with their time so far. Cut at that second, the first run's p99 is 3.03.
+
+| | First | Second | Target |
+|---|---|---|---|
+| Valid; wrong answers; replies with wrong text | yes; 0; **3** | yes; 0; 0 | |
+| Slowdown p50 and p99 | 1.030, **3.35** | 1.039, **1.15** | 1.05 at p99 |
+| First token p50 and p99, s | 1.1, 319 | 1.2, 4.2 | |
+| Short steps | **3.42** | **4.21** | 3 |
+| Token lag p50 and p99, ms | 63, **233** | 69, **173** | 150 |
+| Overhead p50 and p99, ms | 62, 386 | 76, 294 | |
+| Prefill lanes used, and needed | 70%, 37% | 78%, 38% | |
+| Cores: all; hosts; model nodes; ledger | 71.2; 40.0; 20.7; 4.9 | 77.1; 43.3; 22.7; 5.1 | |
+
+**Do not read 1.15 as a steady figure.** The lanes went from 69% to 88% busy during the window, and the gate began to refuse at about second 850. In a sample of one session in 16, turns that were asked in the next 500 s waited 217 to 496 s for a first token at p99. The turns that were outstanding around second 1,400 had a p99 slowdown of at least 2.0. So the higher limit put the trouble off by four minutes, and made short steps worse meanwhile. The scenario's own window, from second 1,500, would lie wholly within it. [The rig](prices.md) finds that the working contexts are 1.1 to 1.2 times the caches.
+
+| Phase | The limit | Half | 90% | The last | Long tail | Why the last were last |
+|---|---|---|---|---|---|---|
+| Opening 40,000 sessions | 6 s | 7 s | 12 s | 20 s | 7 s | Not traced |
+| Giving them histories | 35 s | 44 s | 76 s | 87 s | 11 s | Waiting for others, as before |
+| A turn: its planner has the request | About 10 ms | 0.28 s | 0.47 s | 552 s | 551 s | Refused at the window's end, and until the run's |
+| Its first token is shown | 0.07 to 0.5 s | 1.4 s | 2.6 s | 552 s | 549 s | The same |
+| Its answer, over its floor | 1 | 1.039 | 1.071 | 3.1 | | The same. 0.3% of the turns were over 1.2 |
+
+| Single requests | Typical | Slowest 1% |
+|---|---|---|
+| A token | 69 ms | 173 ms |
+| A step reaches its server | 17 ms | 123 ms |
+| It waits in Stoker's queues | 0 | 2,065 ms |
+| It waits in the engine's | 0 | 1,126 ms |
+| Its result reaches its agent | 54 ms | 224 ms |
+
+Of all steps' time, 95.8% was warm service. The slowest 1% of short steps lost 83% of their time in Stoker's queues. A result took 12 ms longer than with keys at the median. The commits differ, so that only suggests what frames cost on busy hosts.
+
+| VMs, in the window | Computing | Sent and received, MB/s each | Waiting for disk | Stolen | Idle, and waiting for |
+|---|---|---|---|---|---|
+| Ledger | 33% | 7, 14 | 5% | 5% | 55%: requests |
+| Hosts | 53% | 12, 8 | 0% | 7% | 38%: tokens |
+| Instances | 67% | 9, 8 | 0% | 3% | 30%: the engines' next steps |
+| Users | 59% | 2, 10 | 0% | 4% | 34%: text |
+
+### A silent machine, and a deploy
+
+Both came while the gate was already holding turns, so their longest waits are the gate's, and are left out here. No answer or shown word was wrong, and the last reading found every answer.
+
+| Fault | Short steps | Overhead p50 and p99, ms | Token lag p99, ms, in the sample |
+|---|---|---|---|
+| A VM with three hosts is silent for 40 s | **4.97** | 91, 1,087 | 961 in the first 16 s, and then 184 |
+| Every host and node of instances restarts, a tenth of the VMs each 24 s | **58.9** | 86, 15,732 | 1,611 to 4,908 in the first 90 s |
+
+The first fault's figures overlap the deploy by 8 s. A VM's hosts were ready again after 5 to 16 s, and its instances after 22 to 25 s. **So a tenth of the fleet was away all through the deploy,** from a fleet that already had no room. Steps waited up to 30 s in queues at p99. Over the whole run 18,888 steps ran again, probably the calls that outlasted a node's 20 s. A deploy at full load needs spare instances, or a node that restarts without taking its servers away.
+
+The users' processes logged 85 tracebacks from uvloop, for a write to a TLS connection that had just closed. None lost anything, and I did not trace them.
+
 ## The log in frames
 
 The load is 14,000 sessions that think for 300 s, unwatched, with 16 bytes a token. That gives the log a full cell's traffic after three minutes: 5,500 to 6,900 steps and 7,000 to 8,000 records a second. It is `real-size` with no `planner_steps`, and the fleet of `production-real-size`. There were three members, 24 hosts on six VMs, and four VMs of instances, with TLS. Members had 32 GiB, so none ran short of memory. etcd and the frames were on a disk that loses unsynced writes at a power cut, and the blobs were on another, which keeps them.
@@ -163,3 +218,11 @@ An empty member then copied the newest 5.8 GB in 34 s, and small blobs at 4,300 
 | The last reading had 120 s, whatever its size | It goes on while sessions answer. 40,000 took 41 s |
 | The meter took no sample while it scanned the workers | It does both at once |
 | Late generators | Nothing but more of them. With 30, each had 1,300 sessions and 0.6 core, and the latest was 60 ms late at p99 |
+
+## What is left
+
+1. **Full caches.** They are the p99 of `production`. Run for at least 1,500 s before trusting any figure.
+2. **A deploy at full load,** first on a fleet that is keeping up.
+3. **Cores.** A watched token costs 60 µs at this size, against an aim of 20. Try fewer and busier hosts, and viewers that go to their session's own host.
+4. **`production-real-size`** has not run past its preparation. [The manual](../docs/many-machines.md#a-whole-cell) has its commands. It needs about 50 GB on each member, and these VMs had 32.
+5. **Machines that were not picked.** One starved VM of stand-ins, or a few of hosts, can make the text too late.

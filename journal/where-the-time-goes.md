@@ -2,6 +2,8 @@
 
 **The released runtime holds a tenth of `production` on 32 cores, and takes 6.8 times the cores of `peak` for it.** Live text is the limit. At the whole size, text is over 250 ms late within 20 s, and words are lost within two minutes. No answer was wrong in any run. [With text pushed](#with-text-pushed), it holds 0.22, and takes 2.3 to 3.2 times the cores of `peak`.
 
+The whole size has since run [on many machines](production-on-machines.md), and that entry has its tables.
+
 The baseline is commit **`7be8e360`**, which is the released `51adda3d` with only the benchmark added. [The benchmark's entry](production-benchmark.md) says how it works.
 
 ## The questions
