@@ -50,6 +50,19 @@ stoker bench production --scale 0.03 --seed 5713 --set load.sessions=4000 --set 
 
 **The CPU fell by about a tenth at most, and the ranges overlap.** The model node and the ledger gained, and the hosts and the harness show nothing. With two hosts there are few links, so the batches cannot show here.
 
+One run each at that size gave the rest. At this size the fixed costs flatter every ratio, so they do not show that the aims of 2.5 and 1.9 are met.
+
+| | Cores | The model node | Over the new `peak` |
+|---|---|---|---|
+| `peak`, before | 1.64 | 0.17 | |
+| `peak`, after | 1.68 | **0.26** | |
+| `production`, the valid run above | 2.23 | 0.49 | 1.3, or 25 µs a token |
+| With one agent watched | 2.04 | 0.39 | 1.2 |
+
+**A small `peak` now pays for streams,** probably because its hosts have under 500 steps each. Against the old `peak`, a token in that run cost 27 µs, and 33 in the old run before it. A `peak` with more steps than that on each host streams nothing, but it was not timed. With one agent watched, the hosts and the model node still took most of what they do with all.
+
+At [the whole size](production-on-machines.md), on `bba3283f`, the lag was 173 ms at p99 and no shown word was wrong.
+
 ### The parser
 
 | Option | µs a token, five at once, in a loop | Verdict |
@@ -115,7 +128,7 @@ It then took 15.2 s, in one run each. One handshake for each opening allows no l
 
 ## The harness
 
-A stand-in's events are now written out in runs of 64, and its servers step together. One pair of profiles showed 8.9 and 6.2 CPU-seconds, but the runs in turn above show hardly any gain, so that was mostly noise. The kernel's one write for each token is 40% of it. A native stand-in would keep that, so it could gain at most 2.5 times. `models.steps_per_write` shares writes instead, at the price of later text.
+A stand-in's events are now written out in runs of 64, and its servers step together. One pair of profiles showed 8.9 and 6.2 CPU-seconds, but the runs in turn above show hardly any gain, so that was mostly noise. The kernel's one write for each token is 40% of it. A native stand-in would keep that, so it could gain at most 2.5 times. `models.steps_per_write` shares writes instead, at the price of later text. With 3, the stand-ins took 0.41 cores where they had taken 0.54, in one run.
 
 Viewers gained little. A third of their time is the loop and TLS, a fifth aiohttp, and a quarter the client's three nested generators. A viewer that bypassed the client could save about half, and would no longer test it.
 

@@ -28,7 +28,7 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     by_token: bool = False
     """A chat's stream has an event for each token, as vLLM's does. Otherwise it has 20 or more."""
     steps_per_write: int = 1
-    """Such a stream's events wait to share one write. That saves the stand-in its system calls.
+    """Such a stream's events wait to share one write. With 3, a stand-in costs a quarter less.
     It is 1, as in vLLM, since the wait counts as Stoker's lag. Raise it if the stand-ins would not
     fit otherwise. See journal/cheap-tokens.md."""
     step_ms: float = 5.5
