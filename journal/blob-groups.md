@@ -50,6 +50,26 @@ A member now compares with all its peers at once, and asks each for the next bat
 
 **That gains little here, and misses the aim of twice the disk's time.** All three members share one disk and one machine, so a second source adds nothing. What stands in the way is the receiver's interpreter. Its main thread was at 100%, with 28% of its samples in waking and switching threads, because TLS gives up the interpreter's lock for each record of 16 KB while eight writers want it. The same system calls alone reach 7,000 files a second. The next step is to copy in two or three helper processes, each with a range of buckets. The gain of sparing the page cache needs members that are short of memory, and was not measured.
 
+## Helper processes
+
+A batch of eight files or more is now written, synced or read by a helper process (`blobs/helpers.py`), which runs the same code as a thread would. The server keeps the rename and its index, so it gives up the interpreter's lock about once for each file in place of nine times. I chose that over copying whole ranges in helpers, since it also serves live writes and the sending side, and leaves one owner of the index.
+
+These are single runs of `blob_store.py --tls files copy`, on an idle machine of 32 cores.
+
+| | Without helpers | With them | The limit |
+|---|---|---|---|
+| Files a second, and the same with deletions | 1,717 and 1,473, in a run that waited for CPU | 2,204 and 2,102 | 5,100 to 5,400 |
+| An empty member has 2 GB in 32,500 blobs, from its start | 27.9 s, above, on a busy machine | 13.3 s | 4.5 s |
+| Puts meanwhile, p99 | 96 ms, likewise | 24 ms | |
+| [On real machines](production-on-machines.md#the-log-in-frames), MB a second | 84 | about 180 | 260 to 300 |
+
+**On real machines the copy is within twice the limit. On one machine it is three times, and writes are 2.5 times.** The copy's time includes the member's start and its joining. Two groups are still written at a time, which was chosen for threads, so try more of them next.
+
+Those machines showed two more faults.
+
+- **A restarted member copied 13,000 blobs after two seconds away.** A restart forgets what was deleted, so I inferred that it was copying the garbage of another member that had restarted. It now asks the third member which of them are deleted, and passes over those. It was then sound in 8 s in place of 23. It still keeps its own garbage until a sweep.
+- **A member with a slow disk grew to 3.7 GB.** Senders bound their calls, but give up after 5 s and send more. The server now refuses writes while 128 MiB wait and one of them has for 5 s. The member then peaked at 2.4 GB, and I do not know which process held the rest.
+
 ## Two smaller costs
 
 - **A member that is away** is dialled for each call, and each dial loaded the certificates again, at 1.4 ms. The context is now kept until the files' bytes change, which takes 0.08 ms to check.

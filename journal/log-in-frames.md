@@ -6,7 +6,7 @@ Every commit of a shard is a key in etcd, which etcd must later delete. At a ful
 
 So the records leave etcd. A host writes one round's records as a **frame** to the members' disks, and then one small transaction says that the frame counts. etcd stays the only arbiter of who owns a shard and of what has committed. The members' frame servers decide nothing.
 
-It is built, behind `frame_log = true`, and is off by default. [What is left](#what-is-left) is at the end.
+It is built, behind `frame_log = true`, and [has run on real machines](production-on-machines.md#the-log-in-frames). It is off by default, because [it does not lower a step's overhead](overhead-of-frames.md). [What is left](#what-is-left) is at the end.
 
 ## The design
 
@@ -75,7 +75,7 @@ The first draft of this argument was attacked on paper before the code ran. Fenc
 | A forced start could leave every busy shard waiting for ever | `give-up-frames` |
 | Backups had no pin, a shard that was let go had an endless span, and a trim could erase a span that had grown since it was queued | Rules 9, 5 and 8 |
 
-## Measured
+## Measured, as first built
 
 `benchmarks/log_load.py` drives three real members with the hosts' own committers, at a full cell's 7,000 records of 3.2 KB a second from 24 hosts. It has no sessions, blobs or TLS, and the members share one disk and talk over loopback. It imitates a member's memory by paging etcd's file out beyond a limit, and by killing an etcd whose heap passes it. That is harsher than a kernel, which would stall first.
 
@@ -125,23 +125,56 @@ These were single runs at half the load, on four cores of a busy machine, so the
 
 I had expected a starved follower to stay level, as it did in a stand-alone load. At 0.1 core it applies only 900 to 1,100 of 2,460 entries a second. The rate of tips is what limits it.
 
+## Measured again
+
+These are single runs on an idle machine of 32 cores, at commit `3c234bed`. The first two columns ran side by side, on one disk.
+
+    python benchmarks/log_load.py frames --processes 8 --memory-gb 3 --warm 25 --steady 10 --starved 50 --heirs 23 --faults starved
+    python experiments/untipped_log/load.py frames --processes 8 --memory-gb 3 --warm 25 --steady 10 --starved 50 --faults starved
+    python benchmarks/log_load.py frames --processes 8 --memory-gb 3 --resting 1000000 --warm 20 --steady 10 --patience 40 --faults away
+
+| | Frames | No tips, which is not safe | Frames beside a million resting sessions |
+|---|---|---|---|
+| Commit p50 and p99, ms | 7.9, 18 | 4.3, 19 | 6.4, 11 |
+| etcd's entries a second | 2,430 | 405 | 2,410 |
+| A follower's cores: etcd, frame server | 0.47, 0.26 | 0.29, 0.27 | 0.45, 0.24 |
+| etcd's file, and its resident memory | 0.11 and 0.28 GB | 0.11 and 0.27 GB | **0.59 and 1.6 GB** |
+| At 0.1 core: entries behind after 50 s | **74,000** | 6, and 3,000 during a pass | |
+| Away for 40 s: back in, and commits' p99 meanwhile | | | **8.7 s**, 90 ms |
+| 23 heirs read one host's logs, 20 MB | **0.49 s** | | |
+
+**Heirs' reads** fell from 1.1 s, where keys take 0.32 to 0.40. Each piece now has its own checksum, and a server keeps each file's pieces in arrays, so it reads only what is asked for. The figure includes 23 new clients in one process. Commits meanwhile took 22 ms at the median, where they had taken 45 to 57.
+
+**A million resting sessions** do not slow a return. But a pass of compaction then reads every row, and one that ended in this run had taken about 44 s. So the targets for the file and for compaction hold only without them.
+
+### A starved member
+
+A member whose etcd is 2,000 to 50,000 entries behind asks the hosts, in its confirmations, to send 500 tips a second between them. A cell of up to five hosts is not slowed at all.
+
+**My first measure of the lag was wrong.** It compared the frames that a member holds with the tips that its etcd shows. In the run above the hosts were never slowed. I infer that the frame server, which needs 0.26 cores, fell behind as fast as its etcd did. It now asks the members' etcds how much each has applied.
+
+I could test that only on five busy cores, with 12 hosts and a follower at 0.06 core, which applied 500 entries a second. The hosts slowed to 640 tips a second, and the lag grew to 10,700 entries in 60 s. I have no run of that setting without the rule. So **a starved member is not shown to stay level.** On real machines the first measure did slow the hosts. That cost 12 ms at the median, and the member, whose blob server shared its tenth of a core, copied the ledger all the same.
+
+What bounds the backlog is that copy, at 100,000 entries. Two followers could each decide on it at the same moment, and so stop the cell. A member now gives way to any earlier one that is half as far behind.
+
+A log with no tips does keep such a member level. It needs the members to fence a log and to agree on its last frame, which makes them a second arbiter. Combining hosts' tips in a relay was not built.
+
 ## Tests
 
 `tests/frames` has real hosts and members: from keys to frames and back under load, a backup, the loss of all three disks in turn, and a forced start with a cut. `tests/sim/framed.py` keeps its own account of the log, and checks each rule against it. `tests/sim/test_frames.py` breaks eight safeguards, and a checker catches each.
 
-`python -m tests.sim.campaign --frames` has run 320 seeds, and 48 with `--moves`, while the code changed. None lost a frame. The check of heirs' reads came after those runs. Several failures were faults of the new checkers, which were mended, and two were left. In one, a node that had been cut off kept stale steps for 12 s, where the trial allows 6, and I did not find why. In the other, a child agent noted a start time that had not committed, and nothing outside it saw that time.
+`python -m tests.sim.campaign --frames` has run 320 seeds, and 48 with `--moves`, while the code changed. None lost a frame. The check of heirs' reads came after those runs. Several failures were faults of the new checkers, which were mended. So was [seed 291](bugs/a-start-time-that-had-not-committed.md). In one more, a node that had been cut off kept stale steps for 12 s, where the trial allows 6. Its seed was not noted, and it has not come back in seeds 0 to 399 of `fa3fec0d`, or in seeds 1,000 to 1,299 with overlapping rounds, which all passed.
+
+`tests/frames/test_power_cut.py` drops what etcd and the frame servers had not synced. With the switch patched on, the audit's profiles `ledger`, `storm`, `growing`, `deposed` and `upgrade` held, one run each. So did its probes of forced starts, of every disk in turn, of full disks, quotas, a restore and the commands for one machine. `replacing_a_member` failed, and passed once the frame servers started with their members: one that first starts while a member is lost can never compare frames with it.
 
 With the switch on by default, `tests/faults` and the tests of cells and commands that I ran passed, but for one: its simulated ledger has no frame servers, so its hosts warn of that.
 
-`tests/formats/upgrade_trial.py` took a real cluster of format 5 straight to frames under load, hosts first and then members, and then killed a host. All 4,560 turns were right. I left out its `withdrawn` sessions, which format 5 already refuses.
+`tests/formats/upgrade_trial.py` took a real cluster of format 5 straight to frames under load, hosts first and then members, and then killed a host. All 2,200 turns were right.
 
 ## What is left
 
-1. **Many machines.** Nothing here has run with real network delay, blobs and TLS at full size. Run `real-size` with `--set cluster.frame_log=true`, with a leader away and a member emptied. A round now has two round trips in a row, and may overrun a tick of 10 ms. If so, append the next frame while the last tip is still on its way.
-2. **Steps' overhead and short steps under `peak`**, at full size on a quiet machine. My attempt at that ran out of time. At a tenth of `peak`, in one run of each log on four cores of a busy machine, **frames were slower**: an overhead of 16.5 ms at the median and 50 at p99, beside 14.4 and 43 with keys. Short steps were 1.74 with both. A light load pays for the second sync and gains nothing, so the target of no worse at the median may need keys while a cell is quiet.
-3. **The audit** has no option for frames. One run of its ledger profile passed with the switch patched in. Forced starts and cells have not been audited, and `tests/ledger/test_power_cut.py` drops only etcd's unsynced writes, so frames meet that fault only in the simulator.
-4. **The rate of tips**, for a starved member: a longer tick, or combining hosts' tips. A log that needs no tips has not been measured beside them.
-5. **Heirs' reads.** Give each piece its own offset and checksum, so that a server reads only what is asked for. A host with a thousand shards will suffer most, since each batch of 128 reads most of its frames.
-6. **A shard that is damaged, or sealed for a cell that is down,** keeps the files with its last minute of frames until it is repaired or has moved. That includes other sessions' bytes. Only shards that run copy their pieces to keys.
-7. **Metrics** for the frame servers, and a test of `ledger replace` with frames.
-8. **Turning it on.** The simulator's default weather then needs frame servers, or no warning without them. After that, `_has_laggard` serves only the fall-back to keys.
+1. **The overhead,** which is all that keeps it off. See [what stands in the way](overhead-of-frames.md#what-stands-in-the-way). `experiments/frames_by_default.patch` turns it on, and deletes the wait of compaction for a laggard.
+2. **The audit's sabotages.** With frames on, one run of `--profile deposed` held `--without fence`, and one `--without log-closing`, where each should fail. I had no run with keys beside them. Until that is understood, only the simulator shows that fencing is checked. `backups_in_a_storm`, `lost_cells` and `growing_in_a_storm` have not finished with frames.
+3. **A member that was away for 40 s** is sound in 18 s on real machines, where the target is 15. I did not break that down.
+4. **A starved member.** Run the second command above with `benchmarks/log_load.py` on a quiet machine. If the member does not stay level, combine the tips or drop the rule.
+5. **A shard that waits for a lost frame** cannot copy its pieces to keys, so it keeps the rest of its frames until they are given up.

@@ -153,9 +153,9 @@ class ClusterConfig(_Table, kw_only=True):
     odd one, to spare its engines and model nodes."""
     frame_log: bool = False
     """Hosts write steps' records to the members' disks, and only a tip to etcd, whose file then
-    stays small enough for a member to return under load. It is off because it adds 1 to 3 ms to a
-    step. Turn it on for a cell of over a thousand steps a second. It can be turned off again. See
-    journal/log-in-frames.md."""
+    stays small enough for a member to return under load. It is off because it adds to a busy host's
+    slowest steps. Turn it on for a cell of over a thousand steps a second. It can be turned off
+    again. See journal/log-in-frames.md and journal/overhead-of-frames.md."""
     lease_grace_s: Annotated[float, Meta(ge=0, le=600)] = 0.0
     """How long objects and their running methods outlast an outage of the ledger. `stoker init`
     sets it. It is off otherwise, since objects wait this long after every node has restarted at
