@@ -41,9 +41,14 @@ async def test_a_cancelled_request_no_longer_hurries_its_session(c):
 @pytest.mark.usefixtures("one_disk")
 @pytest.mark.parametrize(("size", "count"), [(60_000, 200), (500_000, 24)])
 def test_a_flood_of_middling_values_does_not_delay_another_tenants_steps(size, count):
-    in_blobs.test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(
-        size=size, count=count
-    )
+    in_blobs.check_a_flood_delays_no_other_tenant(size=size, count=count)
+
+
+@open_bug("each host paces only its own writes, so a commit can wait behind one from each")
+@pytest.mark.usefixtures("one_disk")
+def test_a_flood_of_large_values_delays_no_turn_of_another_tenant():
+    for seed in range(10):
+        in_blobs.check_a_flood_delays_no_other_tenant(size=2_000_000, count=12, seed=seed)
 
 
 @open_bug("it parks, since the older release cancelled by other rules")

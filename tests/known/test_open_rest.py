@@ -137,9 +137,7 @@ async def test_a_reading_of_the_metrics_does_not_visit_every_session(c):
 @known("values that small go into the ledger, ahead of other tenants' records")
 @pytest.mark.usefixtures("one_disk")
 def test_a_flood_of_values_just_under_32_kb_does_not_delay_another_tenants_steps():
-    in_blobs.test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(
-        size=30_000, count=400
-    )
+    in_blobs.check_a_flood_delays_no_other_tenant(size=30_000, count=400)
 
 
 def short_steps_p99(folder, scenario, *settings):
