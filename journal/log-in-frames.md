@@ -165,7 +165,7 @@ A log with no tips does keep such a member level. It needs the members to fence 
 
 `python -m tests.sim.campaign --frames` has run 320 seeds, and 48 with `--moves`, while the code changed. None lost a frame. The check of heirs' reads came after those runs. Several failures were faults of the new checkers, which were mended. So was [seed 291](bugs/a-start-time-that-had-not-committed.md). In one more, a node that had been cut off kept stale steps for 12 s, where the trial allows 6. Its seed was not noted, and it has not come back in seeds 0 to 399 of `fa3fec0d`, or in seeds 1,000 to 1,299 with overlapping rounds, which all passed.
 
-`tests/frames/test_power_cut.py` drops what etcd and the frame servers had not synced. With the switch patched on, the audit's profiles `ledger`, `storm`, `growing`, `deposed` and `upgrade` held, one run each. So did its probes of forced starts, of every disk in turn, of full disks, quotas, a restore and the commands for one machine. `replacing_a_member` failed, and passed once the frame servers started with their members: one that first starts while a member is lost can never compare frames with it.
+`tests/frames/test_power_cut.py` drops what etcd and the frame servers had not synced, and fails under the sabotage `frame-sync`. With the switch patched on, the audit's profiles `ledger`, `storm`, `growing`, `deposed` and `upgrade` held, one run each. So did its probes of forced starts, of every disk in turn, of full disks, quotas, a restore and the commands for one machine. `replacing_a_member` failed, and passed once the frame servers started with their members: one that first starts while a member is lost can never compare frames with it.
 
 With the switch on by default, `tests/faults` and the tests of cells and commands that I ran passed, but for one: its simulated ledger has no frame servers, so its hosts warn of that.
 
@@ -174,7 +174,7 @@ With the switch on by default, `tests/faults` and the tests of cells and command
 ## What is left
 
 1. **The overhead,** which is all that keeps it off. See [what stands in the way](overhead-of-frames.md#what-stands-in-the-way). `experiments/frames_by_default.patch` turns it on, and deletes the wait of compaction for a laggard.
-2. **The audit's sabotages.** With frames on, one run of `--profile deposed` held `--without fence`, and one `--without log-closing`, where each should fail. I had no run with keys beside them. Until that is understood, only the simulator shows that fencing is checked. `backups_in_a_storm`, `lost_cells` and `growing_in_a_storm` have not finished with frames.
+2. **The audit does not reach a log's closing.** With frames on, `--profile deposed --without fence` fails on seed 76, as it should. It holds on seed 53792788, with keys too. But `--without log-closing` held on both seeds that I tried, probably because a host that is cut off gives its log up by itself. So only the simulator checks that rule. The probes `backups_in_a_storm`, `lost_cells` and `growing_in_a_storm` have not finished with frames.
 3. **A member that was away for 40 s** is sound in 18 s on real machines, where the target is 15. I did not break that down.
 4. **A starved member.** Run the second command above with `benchmarks/log_load.py` on a quiet machine. If the member does not stay level, combine the tips or drop the rule.
 5. **A shard that waits for a lost frame** cannot copy its pieces to keys, so it keeps the rest of its frames until they are given up.
