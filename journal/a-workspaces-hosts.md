@@ -26,7 +26,7 @@ The workspace's first process and its file operations are Python programs, and a
 
 ## How it is checked
 
-`tests/workspace/test_hosts_and_images.py` uses servers of its own on the machine's loopback, and an image of bash, `cat` and `ls`. No real registry, and no image with another C library, was tried.
+`tests/workspace/test_hosts_and_images.py` uses servers of its own on the machine's loopback, and an image of bash, `cat` and `ls`. It was run only as root. No real registry, and no image with another C library, was tried.
 
 ## What is left
 

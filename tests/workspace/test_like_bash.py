@@ -13,6 +13,7 @@ import pytest
 from stoker.limits import MIB
 from stoker.workflow.showing import SINK
 from stoker.workspace import ready
+from stoker.workspace.confinement import Confinement
 from stoker.workspace.ready import Output
 from tests.sandbox.rig import until
 from tests.workspace.test_commands import AGENT, nap, running, workspace  # noqa: F401
@@ -275,10 +276,12 @@ async def test_a_cancel_while_the_jail_starts_loses_no_shell(workspace):
 
 async def test_a_killed_write_leaves_no_draft(workspace, monkeypatch):
     kill = "import os, runpy; os.replace = lambda *_: os.kill(os.getpid(), 9)\n"
-    run = f"runpy.run_path({ready._FILES[-1]!r}, run_name='__main__')"
-    monkeypatch.setattr(ready, "_FILES", (*ready._FILES[:-1], "-c", kill + run))
+    await (box := workspace()).run("true")
+    *python, program = box.confinement.python_command("files_main.py")
+    run = f"runpy.run_path({program!r}, run_name='__main__')"
+    monkeypatch.setattr(Confinement, "python_command", lambda *_: [*python, "-c", kill + run])
     with pytest.raises(OSError, match="killed"):
-        await workspace().write("folder/file", "text")
+        await box.write("folder/file", "text")
     assert not os.listdir(ready.directory() / "folder")
 
 
