@@ -111,8 +111,9 @@ async def test_what_a_sandbox_keeps_is_bounded_and_a_clean_up_still_runs(c, monk
 @simulated(tenants=TENANTS)
 async def test_a_sandbox_drains_while_a_tenant_is_paused(c):
     await limit_ledger(c)
-    opens = (c.user.open("keeper", {"size": 500_000}, tenant="noisy") for _ in range(12))
-    await asyncio.gather(*opens)
+    args = {"size": 500_000, "on_cue": True}  # Or a late opening could find its tenant paused.
+    opens = (c.user.open("keeper", args, tenant="noisy") for _ in range(12))
+    await asyncio.gather(*(each.send(None) for each in await asyncio.gather(*opens)))
     await settle(c)
     remaining = 0
     for name in "instances-0", "instances-1":
