@@ -29,7 +29,18 @@ Each fork's first command also starts a container, which takes 0.11 s. So on thr
 
 ## Measured
 
-Not yet measured at full size.
+`benchmarks/checkpoints.py`, on 3,000 files of 60 MB, with the whole cluster on three cores of a machine whose load was 20 to 80. Each column is one run, with medians of five. A fork's time includes its first command.
+
+| | Before | Now | Worst now | Target |
+|---|---|---|---|---|
+| A rewind of 21 changes | 0.36 s | 0.125 s | 0.18 s | 0.1 s |
+| One first fork | 1.46 s | 0.96 s | 1.45 s | |
+| One fork from a spare | | 0.26 s | 0.34 s | |
+| Twelve first forks | 10.0 s | 3.4 s | 6.7 s | 1 s |
+| Twelve forks from spares | | 1.65 s | 1.8 s | 1 s |
+| Stored by each | 188 bytes | 188 bytes | | 10 KB |
+
+**The times still miss their targets.** The runs were hours apart, and the old code has also given 0.17 s for a rewind and 0.8 s for one fork. So only the gain for twelve forks, and that of spares, is larger than the noise. Nothing was measured on quiet cores, and a fork of 1 GB was not measured.
 
 ## What is left
 

@@ -27,7 +27,7 @@ A pin of one of the session's own names is resolved when it is applied, and not 
 
 The simulator's check of custody learned about links first. It catches four sabotages: using the origin's names, confirming links that were not made, freeing links as unneeded, and deleting a body with its first name. Two more remove the check of the tenant and the counting of pins.
 
-The audit's probe `checkpoints_through_power_cuts` runs real nodes on a disk of its own, which it shuts down without a flush. After five cuts and 59 forks, all 42 confirmed names restored exactly, no tenant got another's files, and deleting every session freed every blob. `shared_checkpoints` does the same among kills, an emptied member, moves between cells and a restore.
+The audit's probe `checkpoints_through_power_cuts` runs real nodes on a disk of its own, which it shuts down without a flush. After five cuts and 59 forks, all 42 confirmed names restored exactly, no tenant got another's files, and deleting every session freed every blob. `shared_checkpoints` found the same after 66 forks among kills, an emptied member, moves between cells and a restore. Each has passed once.
 
 A tester found two bugs in the first version, which are fixed:
 
