@@ -58,7 +58,7 @@ Two thirds of the workers' extra CPU was in their watchdogs' threads, which woke
 
 ## Why `production-mixed` started 1,473 workers
 
-A framework's first steps are heavy, and each fan-out of such agents started up to four heavy workers for its tenant. They ended after 30 idle seconds, and the next turn started them again. A worker with a framework takes 22 to 31 MB. A fan-out now shares one heavy worker for up to 16 runs. The 206 workers of `production` were probably due to its tools' schemas, which were then built at every call. I did not confirm that.
+A framework's first steps are heavy, and each fan-out of such agents started up to four heavy workers for its tenant. They ended after 30 idle seconds, and the next turn started them again. A worker with a framework takes 22 to 31 MB. A fan-out now shares one heavy worker for up to 16 runs. That did little for the count: [a small run](waking-with-little.md#figures) started 115 workers for 121, at half as many steps again. The 206 workers of `production` are not traced. Since each tenant has a crew, the count also grows with the tenants that come and go.
 
 ## What is left
 

@@ -32,7 +32,7 @@ The load is the time in which the host's loop runs or waits for a core. [That al
 
 ## What is left
 
-- The gain for load has not been shown.
+- The gain for load has not been shown. Run one after the other, `cliff.py load` had a p99 of 11.6 s without the budget and 0.5 s with it, but the machine's own load had fallen in between. Side by side on four cores, both reached 20 s in the same window, probably because their ledgers and sandboxes were starved. All four runs were before the rule about lag.
 - A takeover loads every working session, whatever the budget says. So the loss of two hosts at once can still be too much, and a cluster that has once passed its memory does not recover by itself.
 - A working session can grow without being held back.
 - The thresholds are not tuned.

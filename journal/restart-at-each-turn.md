@@ -59,6 +59,6 @@ The first version took the offer and ended the rest in one record. So new code t
 
 ## What is left
 
-- A framework's history of 20 MB takes two to three times its target. A profile of the Agents SDK at 8 MB showed no one cause: the text is joined, piped, scanned, decoded and encoded in a dozen places, none over about a sixteenth of the host's time.
+- A framework's history of 20 MB takes two to three times its target. A profile of the Agents SDK at 8 MB showed no one cause: the text is joined, piped, scanned, decoded and encoded in a dozen places, none over about a sixteenth of the host's time. At 20 MB, the worker's largest parts were the framework's own code, decoding the arguments, and decoding the carried chat to compare it with them. I removed one check of the arguments and two copies, and the gain was lost in the noise: the SDK took 0.60 s, LangGraph 0.72 and children 0.41, on a machine whose load was 35 to 90. To reach 0.3 s, a framework would have to be given its history without decoding it.
 - A reworded prompt, `was=` and a framework each make the worker fetch a chat's text.
 - A change of version ends a workspace's shell and background jobs, since the object is restored under its new class.

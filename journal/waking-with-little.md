@@ -25,11 +25,15 @@ A session that has never restarted has its whole past to replay, so it gains les
 
 Segments merge by the same rule.
 
+**A session wakes while its sender asks for the generation.** A new handle's first message takes two requests, and the first waits for a commit. It now says that a message follows, so the load and the replay overlap that commit and a round trip. A test shows the overlap. My runs of `production` were too short of CPU to show its size.
+
 ## Figures
 
 A small chat with every event kept woke in 0.031 s after 10,000 turns, and in 0.030 s after 100. The target is that they be equal. Those are medians of 31 wakings in one run of `waking.py events:10000:restart events:100:restart`, on three cores that it shared with another cluster.
 
 Twenty working chats of 2 MB, made of results of 40 KB, added 2.1 MB each to their host, 0.05 MB to its workers and 2.0 MB to their controller. Six that were made of results of 4 KB and never restarted added 3.4 MB each to the host. Those are anonymous resident pages, from one run.
+
+`production-mixed` at 0.005, on one host and four cores, ran once before and once after this and [the changes to workers](agents-apart.md). Its planners woke in 0.35 and then 0.24 s at the median, and its 200 sessions took 5.9 and then 6.2 GB, of which the sandboxes' workers had 2.2 and 2.5. The host started 121 and then 115 workers. The two runs are not equal: only the second was valid, and it had more model servers and made half as many steps again.
 
 ## What is left
 
