@@ -115,7 +115,7 @@ What remains is a busy cell's very first viewer, and `tests/known` has it.
 4. A stream sent no cursor until its first text, so a viewer who reconnected before that passed for a new one.
 5. The benchmark's viewer began a new stream when its host died. So did any user of the Python client after `Unavailable`, who can now pass `text_after`.
 
-The same run then left none of 2,308 wrong. Three were not shown live, all at the start of a turn whose viewer had yet to attach. That run came before the last small change to the benchmark's viewer.
+The same run then left none of 2,308 wrong. Three were not shown live, all at the start of a turn whose viewer had yet to attach. A third run, on `107289ac`, left none of 2,214 wrong, and one was not shown live. Each had 40 sessions with shortened turns, and the same seed. A model node was killed only together with its servers, and drained only by the deploy.
 
 ## Secure openings
 
