@@ -43,3 +43,43 @@ A drain, a balance and a return use the same copies. The owner makes the heir th
 A standby hears from the owner every 100 ms, so it knows within that when a silence began. Heartbeats through the ledger leave 0.4 s of doubt. It gives the owner up after 0.75 s with no word, if the ledger also shows no heartbeat for 0.35 s. A host that has been overloaded keeps its longer allowance. An owner that was writing a moment ago, and whose port now refuses, is given up at once. A closed connection is now dialled again at once for that purpose.
 
 A client used to wait 1.5 s. After 1 s it now asks another host about one of its waiting sessions, and leaves when that answers. The question waits at the other host until the shard has moved, so a slow owner is not left. Putting the lost hosts in `/ready` would have been quicker, but that page is open to all and says nothing of the fleet.
+
+## What it gained
+
+Each figure is one run, and an agent's longest wait in seconds. One heir of two cores gets up to 140 sessions of 2 MB, each with five children, which is its share at peak. No step ran twice, and every answer was right.
+
+| | Cold, in an earlier study | Standbys, on a quiet machine | On a busy one | Target |
+|---|---|---|---|---|
+| Killed | 3.46 | **0.57** | 0.43, **0.59** | 0.5 |
+| Silent | 3.18 | 0.94, with 113 sessions | **1.27** | 1 |
+| Drained | 0.21 | 0.15, in 3.6 s | 0.28 | 0.3 |
+| The shards return | 0.5 | 0.19, 0.12, **0.32** | 0.28 to **1.6**, before copies were built between rounds | 0.3 |
+| 40 sessions in the Agents SDK are drained | 55 | 0.09, in 2.2 s | | 0.3 |
+
+In the quiet kill, the loss was noticed at 0.06 s and the heads taken at 0.07. The log was read at 0.17, decoded and its rows read at 0.32, and sorted at 0.37. All sessions had woken at 0.50, and all agents at 0.57. So over half goes on a log whose records the standby mostly has already. A host that was lost 9 s after its shards had returned had copies of only 64 sessions, and cost 3.4 s.
+
+**The cost.** The standby held as much memory as the owner: 698 MB and 311 in workers, beside 665 and 256. It used 0.10 cores, idling included, beside the owner's 0.19. For the SDK's sessions the two hosts' CPU was about equal.
+
+**The cold design lost.** Spreading by work is kept for both designs, and replaying first only the agents with a result was there already. Not loading a waiting planner's chat needs each child's start in the journal, so I measured its best case instead: planners with no chat at all, and no copies. A kill then cost 2.9 s, on two busy cores for the whole cluster, of which 2.3 s was the heir's own loop. The children's entries alone are too many. So it was not built, and there is no patch.
+
+### Under `production-mixed`, the targets are missed
+
+`benchmarks/lost_hosts.py --sessions 240 --hosts 3`, seed 7401, one run on 11 cores, at 265 steps a second. The first three rows had the log in frames.
+
+| Fault | Longest wait | p99 | Short steps |
+|---|---|---|---|
+| Killed | **4.0**, as the host came back, and 1.9 at the kill. A gateway's call began again, and lost 31 s | 0.57 | 1.8 |
+| Silent | **3.4**. That host was paused for 3 s | 0.87 | 2.4 |
+| Drained | **2.1** before a model call, and 0.24 after a step | 0.14 | 1.6 |
+| A deploy of every node, a third of the sandboxes at a time | **29**, before a method. 378 steps ran twice | 23 | 3.5 |
+
+No word was wrong. Four sessions of the kind with a real workspace parked, and count as wrong answers, because that machine had no bubblewrap. A run with no fault on the same seed had four too. I did not trace these waits. In the first run, takeovers used 288 copies and wasted 5, yet replayed 28,617 entries. In the deploy they wasted 41 and replayed 106,487. The hosts were at about a core each with their workers, so the limits on load may have refused copies. Gateway clients have no session, and wait for their own retry.
+
+## What is left
+
+1. Trace the waits under `production-mixed`, by kind of session. Count the sessions that a takeover finds with no copy, and why. Check that each step that ran twice in the deploy had over 20 s left.
+2. A session's methods wait for its longest call when its sandbox stops. That needs a binding for each object.
+3. Keep the old owner's sessions as the copies after a handover. Today they are dropped and built again, so a deploy replays each session about four times, and a loss just afterwards is cold.
+4. Go on from a copy after reading only the log's end, and read the rest later. That should save 0.25 s of 0.57.
+5. A takeover loads every working session, whatever the host's budget says.
+6. The audit has no sabotage of copies on real processes. The simulator's trials have one, and `tests/host/test_copies.py` has five.
