@@ -107,6 +107,13 @@ def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
     assert short_steps(tmp_path, TOO_MANY_CONTEXTS)["p99_warm"] <= 3
 
 
+@known("admission lets prefill lanes fill to 80%, and short steps wait behind their slices")
+@pytest.mark.timeout(900)
+def test_short_steps_stay_prompt_on_launch_day(tmp_path):
+    job = make_job("launch-day", ["run.drain_s=600"], scale=0.01, seed=902, rig=True)
+    assert run_job(job, tmp_path, lambda line: None, False)["short_steps"]["p99"] <= 3
+
+
 @known("steps wait while the lost contexts are made again")
 def test_short_steps_stay_prompt_when_a_fifth_of_the_servers_lose_their_caches(tmp_path):
     assert short_steps(tmp_path, A_FIFTH_LOST)["p99"] <= 3
