@@ -22,7 +22,14 @@ Only an agent could see a workspace's files. To show a diff, an app had to wake 
 
 ## Measured
 
-Not yet measured at full size.
+`benchmarks/templates.py` reads one random file of a random sleeping session, from a directory of 200 MB in 3,000 files. In one run, with the cluster's data on tmpfs and three cores of a busy machine:
+
+| | Median | Worst | Target |
+|---|---|---|---|
+| Just after the host has started, 5 reads | 47 ms | 58 ms | 50 ms |
+| Later, 200 reads | 19 ms | 60 ms | 50 ms |
+
+All the sessions share one template, so the later reads find its manifest cached. A session with files of its own is nearer to the first row.
 
 ## What is left
 

@@ -36,7 +36,7 @@ A tester found two bugs in the first version, which are fixed:
 
 ## Measured
 
-Not yet measured at full size.
+In one run of `benchmarks/templates.py`, 300 sessions began from a template of 200 MB in 3,000 files, and each wrote one small file. After the template's deletion, a member's blobs took 1.017 times one copy, which is 70 MB once compressed. Each session added one block of 4 KB. At that rate 1,000 sessions would take 1.06 times, against a target of 1.1, but that size was not run. The ledger's own records are not counted.
 
 ## What is left
 
