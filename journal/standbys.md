@@ -66,7 +66,7 @@ In the quiet kill, the loss was noticed at 0.06 s and the heads taken at 0.07. T
 
 `benchmarks/lost_hosts.py --sessions 240 --hosts 3`, seed 7401, one run on 11 cores, at 265 steps a second. The first three rows had the log in frames.
 
-| Fault | Longest wait | p99 | Short steps |
+| Fault | Longest wait | p99 of all hosts' steps | Short steps |
 |---|---|---|---|
 | Killed | **4.0**, as the host came back, and 1.9 at the kill. A gateway's call began again, and lost 31 s | 0.57 | 1.8 |
 | Silent | **3.4**. That host was paused for 3 s | 0.87 | 2.4 |
