@@ -32,7 +32,7 @@ The load is the time in which the host's loop runs or waits for a core. [That al
 
 ## What is left
 
-- The gain for load has not been shown. Run one after the other, `cliff.py load` had a p99 of 11.6 s without the budget and 0.5 s with it, but the machine's own load had fallen in between. Side by side on four cores, both reached 20 s in the same window, probably because their ledgers and sandboxes were starved. All four runs were before the rule about lag.
+- The budget softens the cliff of load, and does not remove it. In one run each of `cliff.py load` on the final rules, the worst window's p99 was 5.2 s with it and 9.6 s without, and its median 0.62 and 0.73 s. The machine's own load was 40 to 65, which may explain as much. Two earlier pairs say less. Run one after the other, `cliff.py load` had a p99 of 11.6 s without the budget and 0.5 s with it, but the machine's own load had fallen in between. Side by side on four cores, both reached 20 s in the same window, probably because their ledgers and sandboxes were starved. All four runs were before the rule about lag.
 - A takeover loads every working session, whatever the budget says. So the loss of two hosts at once can still be too much, and a cluster that has once passed its memory does not recover by itself.
 - A working session can grow without being held back.
 - The thresholds are not tuned.
