@@ -560,3 +560,12 @@ was 900 s with no burst, and a short drain left 4,608 turns unfinished. All 21,9
 | the whole ledger loses power for 23 s, and takes 15 s to restart by itself | **14.4**, without those 38 s | 1.63 | 5.3 |
 
 A turn lasts minutes, so the slowdowns mix the faults.
+
+## A lost host at light load, before standbys
+
+`python benchmarks/fault_pauses.py OUT --seeds 7312 7315`, on `f01a4e4f`, gave the longest stall of any of 300 sessions, in two runs.
+
+| fault | longest stall, s | target |
+|---|---|---|
+| A host is killed | 1.6 and **2.1** | 2 |
+| A host is cut off | 1.3 and 1.5 | 3 |
