@@ -1,6 +1,6 @@
 # Noticing that an instance has become slow, and that it has recovered
 
-**A model server that becomes five times slower is now avoided after 11 to 14 s, where it took 43 to 45. It is trusted again after 5 to 8 s, where it was not in 210.** A sandbox is trusted again after 1 to 28 s, where it took 165 s or more. Noticing a slow sandbox is no sooner under `peak`, and the sessions that are bound to it still lose their time. All figures are simulated.
+**A model server that becomes five times slower is now avoided after 11 to 14 s, where it took 43 to 45. It is trusted again after 5 to 8 s, where it was not in 210.** A sandbox is trusted again after 1 to 28 s, where it took 165 s or more. Noticing a slow sandbox is no sooner under `peak`, and the sessions that are bound to it still lose their time. Those figures are simulated.
 
 ## The problem
 
@@ -45,6 +45,20 @@ The global controller now compares paces in every round, and not every 2 s.
 - **Counting every run.** It gave three false alarms in 760 s on eight sandboxes. A session's agents begin their tests together, and a session with slow tests makes a dozen late runs at once. With one run of each session there was one in the next four runs of that length, and none in four more.
 - **Counting methods as probes.** A host expects of a session's method what it took before, on the same sandbox. So a sandbox's own sessions say little about it, and they used up the probes. Tools run anywhere, which anchors what is expected of them.
 - **Probes that needed room.** Tools avoid a sandbox that is over 60% full, and a slow one fills with its own tests.
+
+## On real processes
+
+Three servers and three sandboxes served 150 agents, whose steps took 0.5 s. One instance became five times slower for 30 s. The figure is the p99 of a step's time over its need, which is 1.3 when all is well.
+
+| | First 15 s | Last 15 s |
+|---|---|---|
+| A sandbox, in the earlier study | 5.5, 5.6 | 1.3, 1.3 |
+| A sandbox, now | 4.9 | 1.3 |
+| A model server, in the earlier study | 5.3 | 5.2 |
+| A model server, comparing only replies of 20 tokens or more | 5.5 | **5.6** |
+| A model server, now | 5.6, 5.5, 4.1 | 1.3, 1.3, 1.3 |
+
+That mock's replies have only a few tokens, and I had left all such replies out as too noisy. They now count where most replies are as short. The slow server still ran 66 to 276 steps in the first half, which is far more than six, and I did not trace why.
 
 ## What it costs elsewhere
 

@@ -4,10 +4,13 @@ from itertools import count
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
+from stoker.policy.default.fit import Engine
 from stoker.policy.default.paces import Probes, ReplyPace
+from stoker.protocol.costs import PRIOR
 from tests.bench.tiny import write_tiny
 from tests.policy.test_sandboxes import Sandbox
 
@@ -82,3 +85,13 @@ def test_the_benchmark_can_slow_an_instance(tmp_path, mode, target):
         return run_job(job, tmp_path, lambda line: None)["slowdown"]["p50"]
 
     assert slowdown(1) > 1.3 * slowdown(0)
+
+
+def test_a_server_whose_replies_are_all_brief_shows_its_change_too():
+    engine = Engine()
+    engine.fit.follow(replace(PRIOR, step_s=0.1))
+    for now in range(0, 60, 10):
+        sent = engine.send(1.0, 1.0, True, now)
+        engine.ended(sent, now + 2.5)
+        engine.note(sent, 1.0, 1.0, 5)
+    assert engine.fit.pace.value > 3

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import astuple, replace
 
+from stoker.policy.default.estimates import Mean
 from stoker.policy.default.paces import ReplyPace
 from stoker.protocol.costs import PRIOR, Costs
 
@@ -20,7 +21,7 @@ SETTLED = 40
 """With fewer requests than this, the pool's costs are better than a server's own."""
 LONG_TOKENS = 100
 PACE_TOKENS = 20
-"""A shorter reply says little of the server's speed."""
+"""A shorter reply says little of the server's speed, unless most replies are as short."""
 TIMED_S = 0.1
 """A shorter prefill is lost in the rest of its request's time."""
 TEMPLATE_BYTES = 150
@@ -143,6 +144,7 @@ class Engine:
         self._decoded = self._decoded_k = 0.0
         self._prefilled: tuple[float, ...] = (0.0,) * 4
         self._at_s = self._unanswered_s = self._merit = 0.0
+        self._reply_tokens = Mean(100)
         self._lesson: _Lesson | None = None
         self._timed = 0.0, 0.0, 1.0
         """The last long prefill that is known to have been computed: from, to, and its seconds."""
@@ -209,7 +211,10 @@ class Engine:
             lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
             if merit >= self._merit:
                 self._lesson, self._merit = lesson, merit
-            if tokens >= PACE_TOKENS and (ratio := self.fit.over_pool(*self._work(lesson), took_s)):
+            if tokens > 1:
+                self._reply_tokens.add(tokens)
+            is_telling = tokens >= min(PACE_TOKENS, max(self._reply_tokens.value / 2, 2))
+            if is_telling and (ratio := self.fit.over_pool(*self._work(lesson), took_s)):
                 self.fit.pace.saw(ratio)
 
     def review(self) -> None:
