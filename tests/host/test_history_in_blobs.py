@@ -252,8 +252,8 @@ def one_disk(monkeypatch):
 
 
 @simulated(tenants={"noisy": TenantConfig(), "quiet": TenantConfig()})
-async def check_a_flood_delays_no_other_tenant(c, size, count, seed=0, judge=max):
-    """tests/known judges the slowest turn."""
+async def check_a_flood_delays_no_other_tenant(c, size, count, seed=0, slowest_s=0.6):
+    """The slowest of ten turns may take `slowest_s`, and the others 0.6 s."""
 
     async def once(tenant, **args):
         began = asyncio.get_running_loop().time()
@@ -263,15 +263,13 @@ async def check_a_flood_delays_no_other_tenant(c, size, count, seed=0, judge=max
     filling = asyncio.gather(*(once("noisy", label=f"{n}", size=size) for n in range(count)))
     took_s = [await once("quiet", seconds=0.2) for _ in range(10)]
     await filling
-    assert judge(took_s) <= 0.6
+    assert sorted(took_s)[-2] <= 0.6 and max(took_s) <= slowest_s
 
 
 @pytest.mark.usefixtures("one_disk")
 @pytest.mark.parametrize("seed", range(3))
 def test_a_flood_of_large_values_delays_at_most_one_turn_in_ten_of_another_tenant(seed):
-    check_a_flood_delays_no_other_tenant(
-        size=2_000_000, count=12, seed=seed, judge=lambda took_s: sorted(took_s)[-2]
-    )
+    check_a_flood_delays_no_other_tenant(size=2_000_000, count=12, seed=seed, slowest_s=1.1)
 
 
 async def test_a_backup_keeps_the_blobs_of_a_row_that_cannot_be_decoded(tmp_path):

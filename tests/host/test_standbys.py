@@ -32,17 +32,17 @@ async def finish(c, sessions, size=60_000):
     assert answers == [await calm.result()] * len(sessions)
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
 @pytest.mark.parametrize("seed", range(3))
 @simulated(slots=200, hosts=4, shards=24)
 async def test_a_lost_hosts_sessions_go_on_with_no_replay(c, fault, seed):
     sessions = await open_crews(c, ids_on(c, "host-0", 12))
     await asyncio.sleep(21 + 21.37 * seed)
-    getattr(c, fault)("host-0")
-    waited_s = await took_s(reach(lambda: c.counters()["copies_used"] == len(sessions)))
-    assert waited_s < {"kill": 0.2, "pause": 0.9}[fault]
-    await finish(c, sessions)
-    assert not c.counters()["entries_replayed"]
+    with c.faulty(fault, "host", ["host-0"]):
+        waited_s = await took_s(reach(lambda: c.counters()["copies_used"] == len(sessions)))
+        assert waited_s < (0.2 if fault == "kill" else 0.9)
+        await finish(c, sessions)
+        assert not c.counters()["entries_replayed"]
 
 
 @simulated(slots=200, hosts=4, shards=48)
