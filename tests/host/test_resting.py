@@ -4,15 +4,19 @@ import asyncio
 
 import pytest
 
-from stoker.host.shards import resting
+from stoker.host.shards import archiving, resting
 from tests.host.rig import crash_hosts, noise, reach, simulated, turn
 from tests.host.test_history_in_blobs import watched
+
+DUE_BYTES = archiving.DUE_BYTES
 
 
 @pytest.fixture(autouse=True)
 def short_rests(monkeypatch):
     for name in "REST_S", "REST_S_MIN", "RETRY_S":
         monkeypatch.setattr(resting, name, 400.0)
+    # Shedding its old events would rewrite the session before it had come to rest.
+    monkeypatch.setattr(archiving, "DUE_BYTES", 10**9)
 
 
 def blobs(c):
@@ -49,6 +53,23 @@ async def test_it_becomes_one_blob_and_keeps_its_date(c):
     await crash_hosts(c)
     assert await turn(session, "more") == "more"
     assert await events(session, 5) == [*said, "more"] and not breaches
+
+
+@simulated(shards=1, hosts=1)
+async def test_one_that_has_shed_its_old_events_keeps_them(c, monkeypatch):
+    monkeypatch.setattr(archiving, "DUE_BYTES", DUE_BYTES)
+    breaches = await watched(c)
+    session, said = await c.user.open("mirror"), [noise(n, 50_000) for n in range(5)]
+    for text in said:
+        await turn(session, text)
+        await asyncio.sleep(60)
+    await reach(lambda: c.counters()["sessions_evicted"], within_s=300)
+    assert row_of(c, session).old_events
+    before = len(blobs(c))
+    await reach(lambda: len(blobs(c)) < before, within_s=700)
+    await crash_hosts(c)
+    assert await turn(session, "more") == "more"
+    assert await events(session, 6) == [*said, "more"] and not breaches
 
 
 @pytest.mark.parametrize("meanwhile", ["a turn", "a crash", "a deletion"])
