@@ -16,6 +16,12 @@ A `stoker.File` is [a kept name](checkpoints.md) whose manifest holds one file. 
 
 **A future is a file by its type, and not by its JSON.** Otherwise any tool that passes on a dict from the web could attach one of the session's files.
 
+**The value holds its bytes' SHA-256, and whoever hands them over checks it.** At first it held only the name, and a name can move. So a second upload under one name changed the picture in a chat's earlier messages, with no error. `keep`, a checkpoint under that name, or a drop and a new upload did the same. The check is in `File.read` and in the node's filling of a prompt, so it covers every way in which a name moves. The node's cache has the digest in its key, and so hashes a file once. A tool's file has the digest in its name too, so no save can move an earlier one's name.
+
+I weighed two other fixes, and built neither. To keep the old bytes under a second, hidden name would make each upload of `screen` take one of the session's 1,000 names, which `drop` would not free. To put the manifest in the value would fail a file whose same bytes were uploaded again. The digest is SHA-256 and not the faster XXH3, since a client that has only `curl` must be able to write it. It has no default, because a value without it could not be checked.
+
+**Files in a list, or in a `Message`'s content, become parts.** They went to the model as the JSON of their references. A future's list is read again from its committed JSON, since the agent may change its own copy before the message is finished.
+
 **The node fills the messages in before the driver sees the step** (`control/attaching.py`). My first version did it at each of the driver's five calls of the engine. Any new call would have sent the marker to a server. A chat with files is never warmed, for the same reason.
 
 **The gateway has no references.** Its client sends every image with every request, and an unkeyed request is stored nowhere. So its limit simply rose to what one frame carries.
@@ -34,6 +40,8 @@ The time grows because the server is sent every image again, which is 80 MB at t
 
 ## What is left
 
+- `file.checkpoint` is only the name, so a fork of it checks no digest.
+- A drop overtakes its agent's earlier calls, and the files among `__init__`'s arguments are not fetched. `tests/known/test_open_files.py` has both.
 - A gateway request with an idempotency key is a stored message, and may have only 16 MiB. Its images could become files.
 - A result that an agent reads is still in its journal, which may have 256 MiB. A replay needs it, so that limit also bounds the time to wake.
 - The policy sizes a prompt by its bytes, which leave its files out. It learns the true size from the first reply.

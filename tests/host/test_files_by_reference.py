@@ -237,14 +237,97 @@ async def test_another_sessions_file_is_not_found_even_under_a_name_of_its_own(c
     assert (await do("measure", "it")).startswith("NotFound")
 
 
+@pytest.mark.parametrize("how", ["upload", "drop and upload", "keep"])
+@simulated()
+async def test_a_file_never_gives_the_bytes_that_its_name_got_later(c, how):
+    async def take(seed, name="screen"):
+        file = await c.session.upload(png(seed), path="x.png", name=name)
+        await c.session.send(["take", seed])
+        await turn(c.session, file)
+        return file
+
+    do = await begin(c)
+    await take("a")
+    assert await do("show", "a") == seen(image("a"))
+    if how == "drop and upload":
+        await do("drop", "a")
+    second = await take("b", "spare" if how == "keep" else "screen")
+    if how == "keep":
+        await c.session.keep("screen", second.checkpoint)
+    beside = {"type": "text", "text": "look"}
+    assert await do("show beside text", "b") == seen([beside, *image("b")])  # Its node caches it.
+    assert await do("measure", "b") == [digest(png("b"))]
+    for words in ("say", "again"), ("show", "b"), ("measure", "a"), ("measure", "b", "a"):
+        assert str(await do(*words)).startswith("NotFound: the file 'screen' has been replaced")
+    await do("forget")
+    await take("a")
+    assert await do("show", "a") == seen(image("a"))
+
+
+@pytest.mark.parametrize("fault", [None, crash_hosts])
+@simulated()
+async def test_files_within_a_list_or_a_message_reach_the_model(c, fault):
+    await begin(c)
+    model, text = c.app.model("model"), {"type": "text", "text": "look"}
+
+    @c.app.tool
+    def picture(seed: str) -> stoker.File:
+        return stoker.File.save(png(seed), "image/png")
+
+    @c.app.tool
+    def pictures(seeds: str) -> list[stoker.File]:
+        return [stoker.File.save(png(seed), "image/png") for seed in seeds]
+
+    @c.app.tool
+    def looks(files: list[stoker.File]) -> list[dict]:
+        return msgspec.to_builtins(files)
+
+    @c.app.tool
+    async def slowly() -> str:
+        await asyncio.sleep(5)
+        return "late"
+
+    def user(content):
+        return stoker.Message(role="user", content=content)
+
+    @c.app.agent
+    async def look() -> tuple[list[str], stoker.File]:
+        a, result = await picture("a"), stoker.ToolCall("1", "see", "").result
+        changed = pictures("ab")
+        answers = [model.ask(changed, slowly())]
+        (await changed).clear()
+        answers += map(model.ask, [
+            pictures("ab"), user(a), user(picture("a")), user(pictures("ab")),
+            user([text, a, picture("b")]), result(["look", a, {"n": 1}, picture("b")]),
+            user(slowly()), pictures(""), looks([a]),
+        ])  # fmt: skip
+        await stoker.receive(str)
+        return [await each for each in answers], a
+
+    await crash_hosts(c)
+    await crash_sandboxes(c)
+    session = await c.user.open("look")
+    await asyncio.sleep(3)
+    if fault:
+        await fault(c)
+    await session.send("go")
+    answers, file = await session.result()
+    a, b = image("a"), image("b")
+    assert answers == [
+        seen(a + b, "late"), seen(a + b), seen(a), seen(a), seen(a + b), seen([text, *a, *b]),
+        seen([text, *a, {"type": "text", "text": '{"n":1}'}, *b]),
+        seen("late"), seen("[]"), seen(msgspec.json.encode([file]).decode()),
+    ]  # fmt: skip
+
+
 @simulated()
 async def test_text_or_a_dict_that_looks_like_a_file_stays_text(c):
     do = await begin(c)
     await do("shoot", "a")
     (kept,) = await c.session.checkpoints()
-    text = f'{{"$file":"{kept.name}","session":"{c.session.id}","media_type":"image/png"}}'
+    look = stoker.File(c.session.id, kept.name, "shot.png", SIZE, "image/png", digest(png("a")))
+    text = msgspec.json.encode(look.part()["image_url"]["url"]).decode()
     assert await do("say", text) == seen(text)
-    look = stoker.File(c.session.id, kept.name, "shot.png", SIZE, "image/png")
     assert await do("show its look", "a") == seen(msgspec.json.encode(look).decode())
 
 

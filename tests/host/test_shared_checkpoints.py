@@ -267,7 +267,8 @@ async def test_an_upload_to_an_ended_session_can_be_read_forked_and_dropped(c, m
     await prepare(c)
     origin, data = await template(c), Random(size).randbytes(size)
     file = await origin.upload(data, path="shot.png", name="latest")
-    assert file == stoker.File("image", "latest", "shot.png", size, "image/png")
+    digest = hashlib.sha256(data).hexdigest()
+    assert file == stoker.File("image", "latest", "shot.png", size, "image/png", digest)
     await crash_hosts(c)
     await asyncio.sleep(SWEPT_S)
     assert [each.name for each in await origin.checkpoints()] == ["latest"]

@@ -1,6 +1,7 @@
 """A workspace's commands under real bubblewrap, against files and servers that the tests make."""
 
 import asyncio
+import hashlib
 import os
 import socket
 import uuid
@@ -305,7 +306,8 @@ async def test_any_file_goes_in_and_out_by_reference(workspace, monkeypatch):
     box, data = workspace(), os.urandom(3 * MIB)
     CALL_FILES.set(files := CallFiles({"given": data}))
     run_as(Step("key", "box", "s~1", 1))
-    await box.put_file("a/shot.png", File("s", "given", "x", len(data), "image/png"))
+    given = File("s", "given", "x", len(data), "image/png", hashlib.sha256(data).hexdigest())
+    await box.put_file("a/shot.png", given)
     await box.run("cat a/shot.png a/shot.png > twice.png")
     file = await box.get_file("twice.png")
     assert (file.path, file.media_type, files.saved[0].data) == ("twice.png", "image/png", 2 * data)

@@ -10,6 +10,7 @@ import shutil
 import tempfile
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO, Protocol, TypeVar
 
@@ -137,7 +138,7 @@ async def upload(
         if len(data := file.read(UPLOAD_PART_BYTES)) < UPLOAD_PART_BYTES:
             draft = name
         try:
-            size = await _write_parts(session, draft, path, data, file)
+            size, digest = await _write_parts(session, draft, path, data, file)
             if draft != name:
                 await keep(session, name, Checkpoint(session._name, draft))
         except (StokerError, OSError, asyncio.CancelledError):
@@ -148,7 +149,7 @@ async def upload(
     if draft != name:
         await AsyncFiles(session, draft).drop()
     media_type = media_type or mimetypes.guess_type(path)[0] or BYTES_TYPE
-    return File(session._name, name, path, size, media_type)
+    return File(session._name, name, path, size, media_type, digest)
 
 
 def _opened(source: bytes | str | os.PathLike[str]) -> BinaryIO:
@@ -157,17 +158,21 @@ def _opened(source: bytes | str | os.PathLike[str]) -> BinaryIO:
     return io.BytesIO(source) if isinstance(source, bytes) else open(source, "rb")
 
 
-async def _write_parts(session: Handle, name: str, path: str, data: bytes, rest: BinaryIO) -> int:
-    offset = 0
+async def _write_parts(
+    session: Handle, name: str, path: str, data: bytes, rest: BinaryIO
+) -> tuple[int, str]:
+    """Returns the size and the digest of what it has sent."""
+    offset, digest = 0, sha256()
     while data or not offset:
         await session._change_files(
             requests.WriteFile(session.id, session.tenant, name, path, offset, data)
         )
         offset += len(data)
+        digest.update(data)
         if len(data) < UPLOAD_PART_BYTES:
             break
         data = rest.read(UPLOAD_PART_BYTES)
-    return offset
+    return offset, digest.hexdigest()
 
 
 @contextmanager

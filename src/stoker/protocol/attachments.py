@@ -1,14 +1,18 @@
 """How a call names the files that it needs. See journal/files-by-reference.md.
 
-A message or an argument holds only a file's name. The host looks that up among its own session's
-names, and the node that runs the call fetches the bytes.
+A message or an argument holds a file's name and digest. The host looks the name up among its own
+session's, and the node that runs the call fetches the bytes. A name can move, so whoever hands the
+bytes over checks them against the digest.
 """
 
 import re
 from collections.abc import Callable
+from hashlib import sha256
 from typing import Any
 
 import msgspec
+
+from stoker.errors import NotFound
 
 KEY = "$file"
 _MARK = b'"$file"'
@@ -29,10 +33,20 @@ class Attachment(msgspec.Struct, frozen=True):
     name: str = msgspec.field(name=KEY)
     session: str
     media_type: str
+    sha256: str
 
     @property
     def is_text(self) -> bool:
         return bool(_TEXT_TYPES.fullmatch(self.media_type.partition(";")[0].strip()))
+
+
+def check_unchanged(name: str, digest: str, data: bytes) -> bytes:
+    if sha256(data).hexdigest() != digest:
+        raise NotFound(
+            f"the file {name[:80]!r} has been replaced: its name now has other bytes. Give each "
+            "upload a name of its own, as it gets by default, to go on using the earlier ones"
+        )
+    return data
 
 
 def replacing(message: bytes, replace: Callable[[Attachment], Any]) -> Any:

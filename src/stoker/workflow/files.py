@@ -2,6 +2,7 @@
 
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from hashlib import sha256
 from typing import Any
 
 import msgspec
@@ -9,7 +10,7 @@ from xxhash import xxh3_128_hexdigest
 
 from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
 from stoker.limits import CALL_FILES_BYTES_MAX, CALL_FILES_MAX
-from stoker.protocol.attachments import Attachment
+from stoker.protocol.attachments import Attachment, check_unchanged
 from stoker.protocol.outcomes import NewFile
 from stoker.protocol.sharding import id_in
 from stoker.workflow.checkpoints import Checkpoint
@@ -55,6 +56,8 @@ class File:
     """Its path in that checkpoint."""
     size: int
     media_type: str
+    sha256: str
+    """The digest of its bytes, in lower-case hex. No model or tool is given any others."""
 
     @classmethod
     def save(cls, data: bytes | str, media_type: str | None = None, path: str = "file") -> "File":
@@ -71,9 +74,11 @@ class File:
                 f"a call may save {CALL_FILES_MAX} files of {CALL_FILES_BYTES_MAX:,} bytes in all. "
                 "Keep larger ones in a workspace, and make a checkpoint of that"
             )
-        name = "file-" + xxh3_128_hexdigest(f"{attempt.key} {len(files.saved)}".encode())[:24]
+        digest = sha256(data).hexdigest()  # In the name too, so that no save moves another's.
+        seed = f"{attempt.key} {len(files.saved)} {digest}"
+        name = "file-" + xxh3_128_hexdigest(seed.encode())[:24]
         files.saved.append(NewFile(name, path, data))
-        return cls(id_in(attempt.session), name, path, len(data), media_type or default)
+        return cls(id_in(attempt.session), name, path, len(data), media_type or default, digest)
 
     def read(self) -> bytes:
         """Inside a tool or a method that has the file among its arguments: its bytes."""
@@ -87,11 +92,11 @@ class File:
                 f"arguments, or takes them past {CALL_FILES_BYTES_MAX:,} bytes. To work on a large "
                 "file, fork its `checkpoint`"
             )
-        return known[self.name]
+        return check_unchanged(self.name, self.sha256, known[self.name])
 
     @property
     def checkpoint(self) -> Checkpoint:
-        """To fork this gives a workspace that holds the file."""
+        """Its name. To fork this gives a workspace that holds what the name has by then."""
         return Checkpoint(self.session, self.name)
 
     def drop(self) -> Future[None]:
@@ -100,7 +105,7 @@ class File:
 
     def part(self) -> dict[str, Any]:
         """The file as one part of a message's `content`, to put beside text or other files."""
-        attachment = Attachment(self.name, self.session, self.media_type)
+        attachment = Attachment(self.name, self.session, self.media_type, self.sha256)
         held = msgspec.to_builtins(attachment)
         if attachment.is_text:
             return {"type": "text", "text": held}

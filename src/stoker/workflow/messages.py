@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import Iterable
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -13,7 +14,7 @@ from stoker.errors import BadRequest
 from stoker.protocol.replies import text_of
 from stoker.workflow.encoding.codecs import is_checked, to_json
 from stoker.workflow.encoding.digits import read_number
-from stoker.workflow.encoding.holes import fill_each
+from stoker.workflow.encoding.holes import FutureJson, fill_each
 from stoker.workflow.files import File
 from stoker.workflow.prompts import NamedMessage, Prompt
 from stoker.workflow.replay.futures import Future
@@ -98,10 +99,12 @@ def system_message(value: Any) -> Text:
     return Text(b'{"role":"system","content":', value)
 
 
-class _AwaitingOpening(bytes):
-    """The opening of a message whose content is a future's value, which may prove to be a file."""
+class _FilesOpening(bytes):
+    """The opening of a message whose content may prove to be a file, or a list with files in it.
+    It is empty if the draft has the whole message."""
 
-    future: Any
+    content: Any
+    """A file, a future, or a list that has those in their places and None in the others."""
 
 
 Draft = tuple[bytes | None, bytes]
@@ -119,8 +122,10 @@ def draft(parts: Iterable[Any], holes: list[Future[Any]]) -> list[Draft]:
         elif isinstance(part, list | tuple):
             drafts += draft(part, holes)
         elif isinstance(part, dict) and _is_message(part):
-            named = type(part.get("content")) is Prompt
-            drafts.append((None, NamedMessage.of(part) if named else to_json(part, _WHAT, holes)))
+            if type(content := part.get("content")) is Prompt:
+                drafts.append((None, NamedMessage.of(part)))
+            else:
+                drafts.append((_files_opening(b"", content), to_json(part, _WHAT, holes)))
         else:
             drafts.append(_with_content(_USER, part, holes))
     return drafts
@@ -131,10 +136,20 @@ def _with_content(opening: bytes, value: Any, holes: list[Future[Any]]) -> Draft
         return None, NamedMessage.of(msgspec.json.decode(opening + b"0}") | {"content": value})
     if type(value) is File:
         return None, b"%b%b}" % (opening, value._content())
-    if isinstance(value, Future):
-        opening = _AwaitingOpening(opening)
-        opening.future = value
-    return opening, to_json(value, _WHAT, holes)
+    return _files_opening(opening, value) or opening, to_json(value, _WHAT, holes)
+
+
+def _files_opening(opening: bytes, content: Any) -> _FilesOpening | None:
+    """None if the content can hold no file."""
+    if type(content) in (list, tuple):
+        content = [each if isinstance(each, (File, Future)) else None for each in content]
+        if all(each is None for each in content):
+            return None
+    elif not isinstance(content, (File, Future)):
+        return None
+    marked = _FilesOpening(opening)
+    marked.content = content
+    return marked
 
 
 def _is_message(part: dict[Any, Any]) -> bool:
@@ -158,16 +173,48 @@ def finish(drafts: list[Draft], values: list[bytes]) -> list[bytes]:
     messages = []
     contents = fill_each([content for _, content in drafts], values, _WHAT)
     for (opening, _), content in zip(drafts, contents, strict=True):
-        if opening is not None:
+        if opening:
             if not content.lstrip().startswith(b'"'):
-                content = _as_content(opening, content)
+                content = _attached(opening, content) or msgspec.json.encode(content.decode())
             content = b"%b%b}" % (opening, content)
+        elif opening is not None and _may_hold_a_file(content):
+            fields = msgspec.json.decode(content, type=dict[str, msgspec.Raw])
+            if attached := _attached(opening, bytes(fields["content"])):
+                content = msgspec.json.encode(fields | {"content": msgspec.Raw(attached)})
         messages.append(content)
     return messages
 
 
-def _as_content(opening: bytes, value: bytes) -> bytes:
-    """A file goes by its type and never by its look, since any tool can return such a dict."""
-    if type(opening) is _AwaitingOpening and type(file := opening.future._result) is File:
-        return file._content()
-    return msgspec.json.encode(value.decode())
+def _may_hold_a_file(content: bytes) -> bool:
+    return b'"sha256"' in content and b'"media_type"' in content
+
+
+def _attached(opening: bytes, content: bytes) -> bytes | None:
+    """The content with its files as parts, or None if it has none. A file goes by its type and
+    never by its look, since any tool can return such a dict."""
+    if type(opening) is not _FilesOpening or not _may_hold_a_file(content):
+        return None
+    if type(value := _settled(opening.content)) is File:
+        return value._content()
+    items = [*map(_settled, value)] if type(value) in (list, tuple) else []
+    if File not in map(type, items):
+        return None
+    parts: list[Any] = []
+    for item, raw in zip(items, msgspec.json.decode(content, type=list[msgspec.Raw]), strict=True):
+        if type(item) is File:
+            parts.append(item.part())
+        elif (written := bytes(raw)).startswith(b'"'):
+            parts.append({"type": "text", "text": raw})
+        else:  # Only in a whole message is an item a part already.
+            parts.append({"type": "text", "text": written.decode()} if opening else raw)
+    return msgspec.json.encode(parts)
+
+
+def _settled(value: Any) -> Any:
+    """A future's value. A list is read again, since the agent may have changed its own copy."""
+    if not isinstance(value, Future):
+        return value
+    result = asyncio.Future.result(value)
+    if type(result) is list and type(data := getattr(value, "_data", None)) is FutureJson:
+        return data.read()
+    return result

@@ -40,8 +40,8 @@ class Attachments:
 
     def __init__(self, blobs: Blobs) -> None:
         self._stored = StoredFiles(blobs, cache_bytes=CALL_FILES_BYTES_MAX)
-        self._written: OrderedDict[tuple[str, str], tuple[int, msgspec.Raw]] = OrderedDict()
-        """Each file's size and its JSON in a prompt, by its manifest and type."""
+        self._written: OrderedDict[tuple[str, str, str], tuple[int, msgspec.Raw]] = OrderedDict()
+        """Each file's size and its JSON in a prompt, by its manifest, type and digest."""
         self._written_bytes = 0
 
     async def _only_file(self, shard: int, manifest: str) -> tuple[str, int] | None:
@@ -83,7 +83,8 @@ class Attachments:
     async def _write(
         self, shard: int, manifest: str, attachment: Attachment, before: int
     ) -> tuple[int, msgspec.Raw]:
-        if (known := self._written.get(key := (manifest, attachment.media_type))) is not None:
+        key = manifest, attachment.media_type, attachment.sha256
+        if (known := self._written.get(key)) is not None:
             _check_total(before + known[0])
             self._written.move_to_end(key)
             return known
@@ -93,7 +94,9 @@ class Attachments:
                 f"{attachment.session[:80]!r}, which this session has dropped, or never kept"
             )
         _check_total(before + file[1])
-        known = file[1], _as_json(attachment, await self._read(shard, manifest, *file))
+        data = await self._read(shard, manifest, *file)
+        attachments.check_unchanged(attachment.name, attachment.sha256, data)
+        known = file[1], _as_json(attachment, data)
         if key not in self._written:
             self._written[key] = known
             self._written_bytes += len(known[1])
