@@ -96,8 +96,9 @@ async def test_a_group_gets_no_more_sessions_than_its_token_says(url, ann):
         await user.open("same", group="u1")
 
 
-async def test_a_group_is_not_counted_while_a_takeover_has_read_only_part_of_it(rig):
+async def test_a_group_is_not_counted_while_a_takeover_has_read_only_part_of_it(rig, until):
     shard = rig.host._rt.shards[0]
+    await until(lambda: shard.backlog.known)
     with patch.object(shard.backlog, "known", False), pytest.raises(Unavailable):
         groups.require_room(shard, "u1,new", "ann", 3)
     groups.require_room(shard, "u1,new", "ann", 3)
