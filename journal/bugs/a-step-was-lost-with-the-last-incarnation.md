@@ -7,3 +7,5 @@ A host notes a lost incarnation when it reads the membership, and sends its step
 I first blamed a takeover that did not yet know of the new incarnation. A trace of the messages showed that both sendings came from one host.
 
 Now an instance is not up until its last loss has been handled, which delays its first step by at most a tick and a report.
+
+The same test later failed with six repeats. In one of six further runs, five methods ran twice, and each began again 0.4 s after the run had ended. The harness was then stopping every node at once, so the count was at fault. `repeated_runs` now counts only starts within the run. The first failure on real processes may have had this cause too.

@@ -158,6 +158,14 @@ def test_the_longest_wait_leaves_out_the_work_that_a_fault_destroyed(tmp_path):
     assert (fault["agent_wait_s"]["max"], fault["longest_wait_s"]) == approx((32, 2))
 
 
+@pytest.mark.parametrize(("again_s", "repeated"), [(199, 1), (201, 0)])
+def test_a_step_that_starts_again_after_the_run_has_ended_is_no_repeat(tmp_path, again_s, repeated):
+    story = Story(tmp_path, ended_s=200)
+    story.turn(0, 10)
+    story.start(step_id(0, 0), again_s, instance=1)
+    assert story.report()["repeated_runs"] == repeated
+
+
 def test_a_longer_stall_elsewhere_does_not_hide_a_faults(tmp_path):
     story, opening = Story(tmp_path), step_id(0, 0)
     story.course.struck = [

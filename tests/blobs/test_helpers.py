@@ -13,7 +13,9 @@ from stoker.blobs.store import Store
 
 
 def helpers(folder):
-    return [each for each in psutil.Process().children() if str(folder) in each.cmdline()]
+    """An earlier test may have left a zombie, which has no command line."""
+    children = [(each, each.as_dict(["cmdline"])) for each in psutil.Process().children()]
+    return [each for each, found in children if str(folder) in (found["cmdline"] or ())]
 
 
 def blobs(label, count=FILES_MIN):

@@ -131,7 +131,9 @@ CHECKERS: dict[str, Callable[[SessionRecords, Expectations], Array]] = {
 }
 
 
-def repeated_runs(evidence: SessionRecords) -> int:
-    """Steps whose body started more than once. Faults may cause them; nothing else should."""
+def repeated_runs(evidence: SessionRecords, ended_at: float) -> int:
+    """Steps whose body started more than once in the run. Faults may cause them; nothing else
+    should. After its end every node is stopped at once, which may too."""
     starts = evidence.starts[evidence.starts["holder"] != GOES_ON]
+    starts = starts[starts["at"] <= ended_at]
     return int((count_of(starts, np.unique(starts["step"])) > 1).sum())

@@ -126,7 +126,7 @@ def examine(course: Course, evidence: SessionRecords) -> RunFindings:
         utilisation(evidence, expected, clock, plan),
         issued - resolved,
         {name: checker(evidence, expected) for name, checker in CHECKERS.items() if checked},
-        repeated_runs(evidence),
+        repeated_runs(evidence, course.ended_at),
         models["lag_s"],
         token_lags(evidence, expected, clock),
         opened_at[opened_at < course.epoch_at],
