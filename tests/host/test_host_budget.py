@@ -85,6 +85,28 @@ async def test_working_sessions_leave_room_for_a_lost_hosts(c):
     assert not any("memory" in text for host in c.hosts.values() for text in host.stats().warnings)
 
 
+@pytest.mark.parametrize("others_return", [False, True])
+@simulated(hosts=3, policy="blind", shards=18)
+async def test_the_heir_of_two_hosts_keeps_within_its_memory(c, others_return):
+    await begin(c)
+    sessions = await fill(c, 180)
+    assert len(sessions) * SIZE > 1.2 * MEMORY and c.fullest < budget.SPENT
+    heir, began = c.hosts["host-2"], asyncio.get_running_loop().time()
+    c.kill("host-0")
+    c.kill("host-1")
+    await asyncio.sleep(30)
+    assert len(heir.shards) == 18 and c.counters()["loads_held_for_memory"]
+    if others_return:
+        c.start("host-0")
+        c.start("host-1")
+        await asyncio.sleep(30)
+        assert sum(len(host._rt.state.working) for host in c.hosts.values()) == len(sessions)
+    await reach(lambda: not any(host._rt.state.working for host in c.hosts.values()), 400)
+    assert asyncio.get_running_loop().time() - began < (200 if others_return else 400)
+    assert [await turn(each, 0.1) for each in sessions] == [0.1] * len(sessions)
+    assert c.fullest < 0.9
+
+
 @simulated(hosts=1, policy="blind")
 async def test_a_crowd_that_wakes_takes_turns_in_memory(c):
     await begin(c)

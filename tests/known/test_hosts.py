@@ -6,7 +6,6 @@ import pytest
 
 from stoker.host.shards.ownership import Ownership
 from stoker.host.storage.history import History
-from tests.host import test_host_budget as budget
 from tests.host import test_ledger_space as space
 from tests.host.rig import make_app, reach, simulated
 from tests.host.test_absent_nodes import restart_all_on
@@ -96,14 +95,3 @@ async def test_a_host_that_is_lost_just_after_it_took_shards_costs_no_replay(c):
     c.kill("host-1")
     await asyncio.sleep(3)
     assert not c.counters()["entries_replayed"]
-
-
-@known("a takeover loads every working session, whatever the budget says")
-@simulated(hosts=3, policy="blind", shards=18)
-async def test_the_heir_of_two_hosts_keeps_within_its_memory(c):
-    await budget.begin(c)
-    await budget.fill(c, 600)
-    if c.fullest >= 1:
-        pytest.fail("a host was overfull before the fault")
-    await c.fault("kill", "host", ["host-0", "host-1"], 30)
-    assert c.fullest < 1

@@ -2,7 +2,7 @@
 
 It puts resting sessions out sooner, hands shards on, and refuses new sessions. Those three count
 what it would inherit from a lost host. Only when its own memory is nearly spent does a session that
-has been admitted wait to come back into it.
+has been admitted wait to come into it, whether it wakes or is inherited.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ from stoker.host.core.state import HostState, SessionState
 from stoker.protocol.gauge import Gauge
 
 REVIEW_S = 1.0
-PUT_OUT_FROM, PUT_OUT_ALL, REFUSE_FROM, SPENT = 0.5, 0.7, 0.75, 0.9
+PUT_OUT_FROM, PUT_OUT_ALL, REFUSE_FROM, SPENT = 0.5, 0.7, 0.75, 0.85
 """Shares of its memory."""
 REST_S_MIN = 2.0
 LOAD_MAX = 0.9
@@ -34,11 +34,17 @@ load refuses nobody."""
 LOAD_REVIEWS = 5
 """The load is a mean over about this many."""
 WAIT_S_MAX = 10.0
-COPIES_MAX = 3.0
-"""A session that wakes takes at most about so many times its weight. A host that has measured more
-has few sessions, and has grown by something else."""
+COPIES_MIN, COPIES_MAX = 2.0, 3.0
+"""A session that is being loaded takes about so many times its weight. A host that has measured
+more or less has few sessions to go by."""
 NO_MEMORY = "the session's host has no memory to spare until some of its turns have ended"
 SHORT = "{} needs {:.0%} of its memory, with what it may inherit, so it refuses new sessions."
+
+
+class Room(asyncio.Future[None]):
+    """Memory for a session that is to be loaded. It is done once the session may have that."""
+
+    size = 0
 
 
 class Budget:
@@ -64,7 +70,7 @@ class Budget:
         """When it last read how long its loop has been busy, and that."""
         self._working = 0.0
         """The count of working sessions, as a mean over the same time as the load."""
-        self._waiting = deque[tuple[int, asyncio.Future[None]]]()
+        self._waiting = deque[Room]()
 
     def _own_share(self, more: int = 0) -> float:
         size = self.gauge.memory_used + self._promised + self._loading + more
@@ -80,34 +86,43 @@ class Budget:
         return self._own_share() > SPENT
 
     def has_room_for(self, size: int) -> bool:
-        """For a copy that it can do without. If so, that counts from now on."""
-        if has_room := self._own_share(size) < PUT_OUT_FROM:
-            self._promised += size
-        return has_room
+        """For a copy that it can do without. That counts from now on, whatever the answer."""
+        self._promised += size
+        return self._own_share() < PUT_OUT_FROM
 
     def rest_s(self, usual_s: float) -> float:
         """For how long a session that has nothing to do may stay in memory."""
         left = (PUT_OUT_ALL - self.gauge.memory) / (PUT_OUT_ALL - PUT_OUT_FROM)
         return min(max(left * usual_s, REST_S_MIN), usual_s)
 
+    def reserve(self, weight: int) -> Room:
+        """Rooms are given in the order of asking. Each must be released, given or not."""
+        copies = min(max(self._bytes_for_each, COPIES_MIN), COPIES_MAX) if self._meter else 1
+        room = Room()
+        room.size = int((SESSION_BYTES + AGENT_BYTES + weight) * copies)
+        self._waiting.append(room)
+        self._let_in()
+        self._ctx.counters["loads_held_for_memory"] += not room.done()
+        return room
+
+    def release(self, room: Room) -> None:
+        """Its session is in memory, where the next review weighs it, or is no longer wanted."""
+        if not room.cancel():
+            self._loading -= room.size
+            self._promised += room.size
+
     @asynccontextmanager
     async def room_for(self, weight: int) -> AsyncIterator[None]:
         """For as long as a session is being loaded. Raises `Unavailable` after a while."""
-        size = int((SESSION_BYTES + AGENT_BYTES + weight) * min(self._bytes_for_each, COPIES_MAX))
-        turn = asyncio.Future[None]()
-        self._waiting.append((size, turn))
-        self._let_in()
+        room = self.reserve(weight)
         try:
-            if not turn.done():
-                self._ctx.counters["loads_held_for_memory"] += 1
-                await asyncio.wait([turn], timeout=WAIT_S_MAX)
-            if not turn.done():
+            if not room.done():
+                await asyncio.wait([room], timeout=WAIT_S_MAX)
+            if not room.done():
                 raise Unavailable(NO_MEMORY)
             yield
         finally:
-            if not turn.cancel():
-                self._loading -= size
-                self._promised += size
+            self.release(room)
 
     def _fits(self, size: int) -> bool:
         """One that is too large by itself goes in alone, once no wait would make much room."""
@@ -177,8 +192,7 @@ class Budget:
         return max(count * (1 + (REFUSE_FROM - needs) / grows), 1)
 
     def _let_in(self) -> None:
-        while self._waiting and (self._waiting[0][1].done() or self._fits(self._waiting[0][0])):
-            size, turn = self._waiting.popleft()
-            if not turn.done():
-                self._loading += size
-                turn.set_result(None)
+        while self._waiting and (self._waiting[0].done() or self._fits(self._waiting[0].size)):
+            if not (room := self._waiting.popleft()).done():
+                self._loading += room.size
+                room.set_result(None)

@@ -71,7 +71,7 @@ class Backlog:
         self.on_wanted: Callable[[], None] | None = None
         self.sessions: dict[str, Stored] = {}
         self.unfetched: dict[str, str] = {}
-        """Why each of those that cannot be fetched for now cannot."""
+        """Why each of those that cannot be fetched for now cannot: its blobs, or no memory."""
         self.begun: set[str] = set()
         """The sessions that are in memory by now, but may have agents whose replay was put off."""
         self._heard: dict[str, Heard] = {}
@@ -80,6 +80,11 @@ class Backlog:
 
     def __contains__(self, id: str) -> bool:
         return id in self.sessions or not (self.known or id_in(id) in self.looked_up)
+
+    @property
+    def is_stuck(self) -> bool:
+        """All that are left wait for something besides their turn, which may take long."""
+        return self.known and not self.begun and 0 < len(self.unfetched) == len(self.sessions)
 
     def add(self, sessions: dict[str, Stored], ids: Collection[str] | None) -> None:
         """All the sessions of these `ids` are now known. With None, all the shard's are."""

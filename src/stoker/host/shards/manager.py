@@ -299,9 +299,8 @@ class ShardManager:
         self.review_warm_soon()
 
     async def _await_replay(self) -> None:
-        """Of all but the sessions whose blobs cannot be fetched, which must hold up no other."""
-        backlog = self.shard.backlog
-        while backlog.begun or not 0 < len(backlog.unfetched) == len(backlog.sessions):
+        """Of all but the sessions that cannot be fetched now, which must hold up no other."""
+        while not self.shard.backlog.is_stuck:
             with suppress(TimeoutError):
                 async with asyncio.timeout(TICK_S):
                     await self.recovery.replayed.wait()

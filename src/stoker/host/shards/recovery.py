@@ -8,6 +8,7 @@ from itertools import accumulate, islice
 from typing import NamedTuple
 
 from stoker.errors import StokerError, Unavailable
+from stoker.host.budget.budget import NO_MEMORY, Room
 from stoker.host.core import copies
 from stoker.host.core.backlog import ReplayQueue
 from stoker.host.core.events import CopyGrew, ReadFailed, Recovered, Replay
@@ -103,6 +104,8 @@ class Replayer:
         self._shards: dict[Shard, Recovery] = {}
         """The shards whose sessions are in the queue."""
         self._fetching: set[tuple[Shard, str]] = set()
+        self._rooms: dict[Shard, dict[str, Room]] = {}
+        """The memory that sessions with no copy have asked for, until they are in it."""
         self._window: list[_Waking] = []
         self._stirred = asyncio.Event()
         self._turns = asyncio.Lock()
@@ -136,6 +139,8 @@ class Replayer:
         self._queue.forget(shard)
         self._warm_queue.forget(shard)
         self._warm.pop(shard, None)
+        for room in self._rooms.pop(shard, {}).values():
+            self._rt.budget.release(room)
         shard.backlog.on_awaited = None
         self._stirred.set()
 
@@ -195,12 +200,36 @@ class Replayer:
         first = None
         for entry in list(islice(self._queue, READ_SESSIONS)):
             shard, id = entry
-            if id in shard.backlog.begun or not shard.backlog.sessions[id].unread:
+            if id in shard.backlog.begun:
+                first = first or entry
+            elif not self._has_memory(shard, id):
+                self._stirred.set()  # Another takes its place among the first.
+            elif not shard.backlog.sessions[id].unread:
                 first = first or entry
             elif entry not in self._fetching:
                 self._fetching.add(entry)
                 self._tasks.create_task(self._fetch(shard, id))
         return first
+
+    def _has_memory(self, shard: Shard, id: str) -> bool:
+        """One for which the host has none steps out of the queue, until other turns have ended."""
+        rooms, backlog = self._rooms.setdefault(shard, {}), shard.backlog
+        if id not in rooms:
+            rooms[id] = self._rt.budget.reserve(backlog.sessions[id].size())
+        if rooms[id].done():
+            return True
+
+        def come_back(room: asyncio.Future[None]) -> None:
+            if not room.cancelled() and shard in self._rooms:
+                del backlog.unfetched[id]
+                self._queue.put(shard, id)
+                self._stirred.set()
+
+        backlog.unfetched[id] = NO_MEMORY
+        self._queue.remove(shard, id)
+        shard.notify(id)
+        rooms[id].add_done_callback(come_back)
+        return False
 
     async def _fetch(self, shard: Shard, id: str) -> None:
         """One that cannot be fetched now steps out of the queue, so that it holds up no other."""
@@ -262,6 +291,9 @@ class Replayer:
         except Exception as error:
             self._tasks.create_task(self._park(shard, id, error))
             return
+        finally:
+            if room := self._rooms.get(shard, {}).pop(id, None):
+                self._rt.budget.release(room)
         if shard.owned:
             self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail, replies))
             yield self._replay(shard, shard.sessions[id])

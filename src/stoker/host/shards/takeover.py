@@ -90,8 +90,10 @@ class Takeovers:
 
     @property
     def busy(self) -> bool:
+        if not self._unfinished:
+            return False
         self._unfinished = [s for s in self._unfinished if s.recovering and not s.damage]
-        return bool(self._unfinished)
+        return not all(shard.backlog.is_stuck for shard in self._unfinished)
 
     def is_busy_within(self, seconds: float) -> bool:
         """It is busy, and began its last takeover no longer ago than this."""
