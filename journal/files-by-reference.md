@@ -20,6 +20,12 @@ A `stoker.File` is [a kept name](checkpoints.md) whose manifest holds one file. 
 
 I weighed two other fixes, and built neither. To keep the old bytes under a second, hidden name would make each upload of `screen` take one of the session's 1,000 names, which `drop` would not free. To put the manifest in the value would fail a file whose same bytes were uploaded again. The digest is SHA-256 and not the faster XXH3, since a client that has only `curl` must be able to write it. It has no default, because a value without it could not be checked.
 
+**A file's checkpoint has the digest too, and so does the name of its manifest.** A fork after a second upload got the new bytes, and the old value's `drop` deleted them. A check in the sandbox would have covered only forks. A digest in the `Kept` record would have had to pass through rows, pins, links and the answers of other cells. The manifest's name already goes to all of those, so its label now ends with 96 bits of the digest. The host computes that as an upload's parts come, and reads the earlier parts again only after a takeover.
+
+**A drop waits for the earlier calls that may need the file.** The agent knows which were given it, directly or through a future, and so the rule is the same in every replay. To wait for all earlier calls was simpler, but an awaited drop would then stand behind an unrelated test run, or for ever behind a child that never ends. Every earlier call of a model does count, because a worker may have dropped a chat's messages, and to look would cost a replay.
+
+**`__init__` gets its files whenever it may run.** The host cannot know whether a sandbox still has the object. But one that has not must ask for the state, so the files go with every call that has a state or is the first.
+
 **Files in a list, or in a `Message`'s content, become parts.** They went to the model as the JSON of their references. A future's list is read again from its committed JSON, since the agent may change its own copy before the message is finished.
 
 **The node fills the messages in before the driver sees the step** (`control/attaching.py`). My first version did it at each of the driver's five calls of the engine. Any new call would have sent the marker to a server. A chat with files is never warmed, for the same reason.
@@ -40,8 +46,6 @@ The time grows because the server is sent every image again, which is 80 MB at t
 
 ## What is left
 
-- `file.checkpoint` is only the name, so a fork of it checks no digest.
-- A drop overtakes its agent's earlier calls, and the files among `__init__`'s arguments are not fetched. `tests/known/test_open_files.py` has both.
 - A gateway request with an idempotency key is a stored message, and may have only 16 MiB. Its images could become files.
 - A result that an agent reads is still in its journal, which may have 256 MiB. A replay needs it, so that limit also bounds the time to wake.
 - The policy sizes a prompt by its bytes, which leave its files out. It learns the true size from the first reply.

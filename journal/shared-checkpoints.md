@@ -19,7 +19,7 @@ A pin of one of the session's own names is resolved when it is applied, and not 
 | Part | How |
 |---|---|
 | A session's limit on blobs | It counts distinct bodies, so forks are free |
-| A tenant's quota | Each host counts a linked body once for the tenant. One count for the whole cluster would need hosts to exchange lists of bodies |
+| A tenant's quota | Each host counts a linked body once for the tenant, from the link's commit. It first counted only rows, which left a minute's gap. One count for the whole cluster would need hosts to exchange lists of bodies |
 | A backup | It writes a body once, and lists its other names |
 | A restore, a move, a fork from another cell | They try a link first, and send bytes only if the cell lacks the body |
 
@@ -40,6 +40,5 @@ In one run of `benchmarks/templates.py`, 300 sessions began from a template of 2
 
 ## What is left
 
-1. A link counts against its tenant's quota only once its session's row is written, which can take a minute.
-2. The seeded trials of the whole system still have no directories. `tests/host/test_shared_checkpoints.py` has seeded trials of its own.
-3. A fork waits while its template's cell is down, even if its own cell has the bytes.
+1. The seeded trials of the whole system still have no directories. `tests/host/test_shared_checkpoints.py` has seeded trials of its own.
+2. A fork waits while its template's cell is down, even if its own cell has the bytes.

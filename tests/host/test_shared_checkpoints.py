@@ -333,3 +333,26 @@ async def test_every_name_keeps_its_files_while_nodes_are_killed_and_origins_go(
     await asyncio.gather(*(each.delete() for each in sessions.values()))
     await reach(lambda: not blobs(c), within_s=SWEPT_S)
     assert not c.breaches
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+@simulated(hosts=1)
+async def test_links_count_against_the_quota_from_their_commit_until_their_deletion(c, takeover):
+    def charged():
+        return c.hosts["host-0"]._space._accounts.blobs.chunks.total
+
+    await prepare(c)
+    await template(c)
+    await asyncio.sleep(COMPACTED_S)
+    once = charged()
+    for lasts_s in 0, COMPACTED_S:
+        await turn(user := await user_of(c, f"user-{lasts_s:.0f}"), ["take up", "main", "it"])
+        if takeover:
+            await crash_hosts(c)
+            await user.status()
+        for wait_s in 5, lasts_s:
+            await asyncio.sleep(wait_s)
+            assert 1.8 * once < charged() < 2.2 * once
+        await user.delete()
+        await asyncio.sleep(5)
+        assert charged() < 1.1 * once

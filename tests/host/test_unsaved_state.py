@@ -12,6 +12,8 @@ import stoker
 from stoker.blobs.interface import BlobsFull, BlobSpace
 from stoker.host.execution.local import LocalExecutor
 from stoker.sandbox.directories import Directories
+from stoker.sandbox.pool.blame import worker_lost
+from stoker.sandbox.state import SandboxState
 from stoker.workflow.calls import Parked
 from stoker.workspace.directory import DurableDirectory, Need, NoRoom, under_quota
 from tests.cells.test_growing import add, counts, first_cell, in_virtual_time
@@ -269,3 +271,21 @@ async def test_a_failure_is_heard_though_there_is_no_room_for_its_work(c, monkey
     async with asyncio.timeout(60):
         await session.next_event()
         assert await turn(session, "last") == ["last"]
+
+
+@pytest.mark.parametrize("how", ["sent again", "evicted"])
+@simulated(shards=1)
+async def test_nor_do_those_whose_work_is_lost_on_a_sandbox_that_stays(c, monkeypatch, how):
+    states, start = [], SandboxState.start
+    monkeypatch.setattr(SandboxState, "start", lambda *it: states.append(it[0]) or start(*it))
+    await (session := await begin(c)).send("retry")
+    await reach(lambda: c.runs["retry"] == 5)
+    (job,) = states[-1]._jobs.values()
+    if how == "evicted":
+        await reach(
+            lambda: not states[-1]._jobs and states[-1].evict(job.invoke.target.object, True)
+        )
+    else:
+        states[-1].settle(job, worker_lost())
+    await session.next_event()
+    assert (await turn(session, "last")).count("retry") == 10

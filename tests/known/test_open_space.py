@@ -7,10 +7,9 @@ import pytest
 
 import stoker
 from stoker.blobs.interface import BlobsFull
-from tests.host import test_shared_checkpoints as shared
-from tests.host.rig import simulated, turn
+from tests.host.rig import simulated
 from tests.host.test_clean_ups_in_a_pause import add_read, cancel_in_a_pause
-from tests.host.test_history_in_blobs import COMPACTED_S, LARGE, failing, watched
+from tests.host.test_history_in_blobs import LARGE, failing, watched
 
 
 def known(reason):
@@ -50,22 +49,3 @@ async def test_a_clean_up_that_has_spent_its_room_still_ends(c, monkeypatch):
     session, _ = await cancel_in_a_pause(c, monkeypatch)
     await asyncio.sleep(200)
     assert (await session.status()).state != "working"
-
-
-@known("a link is counted only once its session's row is written")
-@simulated(hosts=1)
-async def test_files_from_anothers_checkpoint_count_against_the_quota_at_once(c):
-    def charged():
-        return c.hosts["host-0"]._space._accounts.blobs.chunks.total
-
-    await shared.prepare(c)
-    await shared.template(c)
-    await asyncio.sleep(COMPACTED_S)
-    before, user = charged(), await shared.user_of(c, "user")
-    await turn(user, ["take up", "main", "it"])
-    await asyncio.sleep(5)
-    soon = charged()
-    await asyncio.sleep(COMPACTED_S)
-    if charged() <= before:
-        pytest.fail("the links were never counted")
-    assert soon > before

@@ -73,6 +73,7 @@ async def test_no_command_runs_if_the_rules_cannot_be_set(workspace, ports, monk
     "options",
     [
         *({"hosts": [it]} for it in ("*.test", "https://a.test", "a.test:0", "a.test:65536", 7)),
+        *({"hosts": [it]} for it in ("localhost:8000", "127.0.0.1:8000", "a.localhost")),
         {"hosts": "a.test"},
         {"hosts": ["a.test"], "network": True},
         {"hosts": ["a.test"], "bubblewrap": False},
@@ -119,6 +120,22 @@ async def test_an_image_may_have_a_list_of_hosts(workspace, image, ports):
     (image / "etc/hosts").write_text("")
     box = workspace(image=image, hosts=[f"{MACHINE}:{ports[0]}"], timeout_s=20)
     assert await reaches(box, MACHINE, ports[0]) and not await reaches(box, MACHINE, ports[1])
+
+
+@pytest.mark.parametrize("target", ["/usr/settings", "../usr/settings"])
+async def test_an_images_etc_may_be_a_link(workspace, image, ports, target):
+    (image / "etc/hosts").write_text("")
+    (image / "etc").rename(image / "usr/settings")
+    (image / "etc").symlink_to(target)
+    box = workspace(image=image, hosts=[f"{MACHINE}:{ports[0]}"], timeout_s=20)
+    assert await box.run("cat /etc/os-release") == Output(0, "ID=tiny\n")
+    assert await reaches(box, MACHINE, ports[0])
+
+
+async def test_a_path_that_cannot_be_shown_is_not_blamed_on_bubblewrap(workspace, image):
+    for options in {"readable": ["/absent"]}, {"readable": ["/usr/share"], "image": image}:
+        with pytest.raises(ConfigError, match="Each path in `readable`"):
+            await workspace(**options).run("true")
 
 
 async def test_a_missing_image_is_named(workspace, tmp_path):

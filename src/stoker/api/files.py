@@ -61,6 +61,7 @@ class Source(Struct, forbid_unknown_fields=True):
 
     name: str
     session: str = ""
+    sha256: str = ""
 
 
 def _named(request: web.Request, query: queries.OfSession) -> tuple[str, str | None, str]:
@@ -150,9 +151,8 @@ async def keep_files(request: web.Request, query: queries.OfSession) -> web.Stre
         raise TooLarge(f"this request's body may have {SOURCE_BYTES_MAX} bytes")
     source = decode_body(body, Source)
     owner = source.session and check_session_id(source.session)
-    return await _change(
-        request, requests.KeepFiles(*_named(request, query), owner, source.name), query
-    )
+    keep = requests.KeepFiles(*_named(request, query), owner, source.name, sha256=source.sha256)
+    return await _change(request, keep, query)
 
 
 @_route("DELETE /v1/sessions/{id}/files/{name}", queries.OfSession, KeptNames)

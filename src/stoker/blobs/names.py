@@ -102,6 +102,16 @@ def step_of(name: str) -> str:
     return name.rpartition(".")[2].rpartition("_")[0]
 
 
+def file_mark(sha256: str) -> str:
+    """It ends the label of the manifest of an upload or a tool's file. So whoever knows only what a
+    name holds can tell whether that is the file with this digest."""
+    return f"s{sha256[:24]}"
+
+
+def is_of_file(manifest: str, sha256: str) -> bool:
+    return manifest.rsplit("-", 2)[0].endswith(file_mark(sha256))
+
+
 def parse_layer(name: str) -> LayerName:
     """With or without its shard. A link is of the same layer as its body."""
     session, epoch, number, _ = name.rpartition("/")[2].split(".")[-4:]

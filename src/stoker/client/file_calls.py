@@ -25,8 +25,8 @@ def call_for_files(request: requests.OfFiles) -> Call:
             return "GET", f"{named}/content", FilePart, query, None
         case requests.WriteFile(path=path, offset=offset, data=data):
             return "PUT", f"{named}/content", KeptNames, {"path": path, "offset": offset}, data
-        case requests.KeepFiles(source=session, source_name=name):
-            body = msgspec.json.encode({"session": session, "name": name})
+        case requests.KeepFiles(source=session, source_name=name, sha256=sha256):
+            body = msgspec.json.encode({"session": session, "name": name, "sha256": sha256})
             return "PUT", named, KeptNames, {}, body
     assert isinstance(request, requests.DropFiles)
     return "DELETE", named, KeptNames, {}, None

@@ -119,7 +119,8 @@ async def kept_names(session: Handle) -> Sequence[KeptName]:
 
 async def keep(session: Handle, name: str, source: Checkpoint) -> Checkpoint:
     named = session.id, session.tenant, check_kept_name(name)
-    await session._change_files(requests.KeepFiles(*named, source.session, source.name))
+    change = requests.KeepFiles(*named, source.session, source.name, sha256=source.sha256)
+    await session._change_files(change)
     return Checkpoint(session._name, name)
 
 

@@ -88,6 +88,7 @@ class NewFile(Struct, array_like=True, gc=False, frozen=True):
     name: str
     path: str
     data: bytes
+    sha256: str
 
 
 class KeptFile(Struct, array_like=True, gc=False, frozen=True):
@@ -173,6 +174,10 @@ class Result(Struct, array_like=True, gc=False):
         """Whether the context cut it. Engines keep the last token or two for themselves."""
         tokens = self.timing.prompt_tokens + self.timing.output_tokens + 2
         return self.finish_reason == "length" and 0 < context_tokens <= tokens
+
+
+UNDONE = "Undone"
+"""The kind of a free failure: the work of a call's earlier attempts is lost, so none counts."""
 
 
 def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:

@@ -251,6 +251,8 @@ class KeepFiles(SessionRequest):
     source: str
     source_name: str
     request_id: str = ""
+    sha256: str = ""
+    """As in `Checkpoint`."""
 
 
 class DropFiles(SessionRequest):

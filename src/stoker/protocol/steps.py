@@ -68,6 +68,8 @@ class Target(Wire):
     """For a rewind: the manifest whose files take the place of the object's own."""
     is_last_try: bool = False
     """If its object keeps what a failed call did, a failure is reported together with that."""
+    is_a_retry: bool = False
+    """Its object should still have what earlier attempts did. If not, it is `UNDONE`."""
 
 
 class Invoke(Wire):

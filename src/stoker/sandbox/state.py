@@ -14,9 +14,12 @@ from typing import NamedTuple
 
 from stoker.limits import LEASE_S
 from stoker.protocol.bindings import Binding, Parting
-from stoker.protocol.outcomes import OK, Result, Retry, Saved, failed, manifest_in
+from stoker.protocol.outcomes import OK, UNDONE, Result, Retry, Saved, failed, manifest_in
 from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
 from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
+
+UNDOINGS_MAX = 3
+"""A call may itself be what ends its object's process between two attempts, each time."""
 
 
 @dataclass(slots=True, eq=False)
@@ -32,6 +35,8 @@ class _Object:
     """That of the class which made the copy."""
     kept: SandboxJob | None = None
     """The last call, if what it did stays although it may not have counted."""
+    undoings_left: int = UNDOINGS_MAX
+    """How often the latest call may still begin its retries again, because their work was lost."""
     job: SandboxJob | None = None
     next: SandboxJob | None = None
     present: bool = False
@@ -165,6 +170,8 @@ class SandboxState:
             # So is a rewind that does not count, since no later call could go on from it.
             stays = job.keeps and job.intact and not (refused or target.files)
             held.job, held.kept = None, job if stays else None
+            if not stays and _has_failed(job):
+                held.undoings_left = 0  # It has undone its own work.
             if job.verdict is result and result.status is OK:
                 held.version = f"{self._incarnation}.{job.number}{result.state_version}"
                 result.state_version = held.version
@@ -398,8 +405,8 @@ class SandboxState:
                 self.settle(earlier, _superseded())
         if job.may_be_early:
             held.save_order = target.order
-        else:
-            held.order = target.order
+        elif held.order != target.order:
+            held.order, held.undoings_left = target.order, UNDOINGS_MAX
         held.saved_last, held.next = job.may_be_early, job
         self._advance(session, target.object, held)
 
@@ -464,6 +471,9 @@ class SandboxState:
             kept, held.version, held.app_version = None, "", job.invoke.version
         if kept and _goes_on_from(kept, target):
             job.prepare = Prepare.REUSE
+        elif target.is_a_retry and held.undoings_left:
+            held.undoings_left -= 1
+            return self.settle(job, failed(UNDONE, "its earlier attempts were lost", Retry.FREE))
         elif not target.state_version:
             job.prepare = Prepare.CONSTRUCT
         elif target.state_version != held.version:
@@ -499,9 +509,12 @@ def _target(job: SandboxJob) -> Target:
 
 def _goes_on_from(kept: SandboxJob, target: Target) -> bool:
     """A call that runs again for no fault of its own must not find what it did the first time."""
-    has_failed = isinstance(kept.verdict, Result) and kept.verdict.retry is Retry.COUNTED
-    is_next = target.order > _target(kept).order or has_failed or kept.only_saves
+    is_next = target.order > _target(kept).order or _has_failed(kept) or kept.only_saves
     return is_next and target.state_version == _target(kept).state_version
+
+
+def _has_failed(job: SandboxJob) -> bool:
+    return isinstance(job.verdict, Result) and job.verdict.retry is Retry.COUNTED
 
 
 def _serves(session: _Session, job: SandboxJob) -> bool:

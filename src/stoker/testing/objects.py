@@ -29,6 +29,7 @@ from stoker.workflow.checkpoints import (
     Checkpoint,
     checkpoint_in,
     is_checkpoint,
+    is_held_by,
     is_rewind,
     is_take_up,
     source_of,
@@ -105,14 +106,20 @@ class Objects:
     def drop(self, checkpoint: Checkpoint) -> None:
         if why := why_not_droppable(checkpoint, SESSION):
             raise NotFound(why)
-        self._checkpoints.pop(checkpoint.name, None)
-        self._followed.pop(checkpoint.name, None)
+        if self._has(checkpoint):
+            del self._checkpoints[checkpoint.name]
+            self._followed.pop(checkpoint.name, None)
+
+    def _has(self, checkpoint: Checkpoint) -> bool:
+        manifest = self._checkpoints.get(checkpoint.name, "") * (checkpoint.session == SESSION)
+        return bool(manifest) and is_held_by(checkpoint, manifest)
 
     def _manifests(self, names: Iterable[str]) -> Manifests:
         return {name: self._checkpoints[name] for name in names if name in self._checkpoints}
 
     async def files_for(self, call: Call) -> CallFiles:
-        return CallFiles(await self._files.for_a_tool(0, self._manifests(names_in(call.args))))
+        names = names_in(call.args + (call.object.init_args if call.object else b""))
+        return CallFiles(await self._files.for_a_tool(0, self._manifests(names)))
 
     async def fill(self, messages: list[bytes]) -> list[bytes]:
         named = (each for it in messages if may_have_any(it) for each in attachments_in(it))
@@ -142,7 +149,7 @@ class Objects:
         kept, root = routine.keeping or keeping.Keeping(), manifest_in(call.object.state_version)
         own, rewinds_to = self._objects.setdefault(step.object, _RehearsedObject()), ""
         if is_rewind(call) and (wanted := source_of(call, self._checkpoints)):
-            if wanted.session != SESSION or wanted.name not in self._checkpoints:
+            if not self._has(wanted):
                 raise NotFound(why_absent(wanted))
             own.held, rewinds_to = None, self._checkpoints[wanted.name]
         is_new = is_checkpoint(call) and checkpoint_in(call).name not in self._checkpoints

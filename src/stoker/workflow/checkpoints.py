@@ -6,13 +6,15 @@ the files that the first leaves, and sends the second with them. See journal/che
 
 from __future__ import annotations
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
+from stoker.blobs.names import is_of_file
 from stoker.errors import BadRequest
+from stoker.protocol.attachments import names_in
 from stoker.protocol.files import check_kept_name
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Call, CallKind
@@ -28,17 +30,49 @@ class Checkpoint:
     session: str
     """The id of the session that keeps the files."""
     name: str
+    sha256: str = ""
+    """Set in that of a `File`. It is then found only while the name has those bytes."""
 
     def drop(self) -> Future[None]:
-        """Give the files up, once the forks and rewinds that are under way have ended. Those keep
-        what they have taken. To drop a checkpoint again does nothing."""
+        """Give the files up, after the agent's earlier calls that may need them, and any forks and
+        rewinds that are under way. To drop a checkpoint again does nothing."""
         pending = current("dropping a checkpoint").pending
-        if not (type(self.session) is type(self.name) is str):
+        if not (type(self.session) is type(self.name) is type(self.sha256) is str):
             raise BadRequest("a checkpoint's session and name must be strings")
-        # The host has yet to hear of a rewind that waits behind another call.
-        unsent = [it for it in pending.open.values() if it.started < 0 and is_rewind(it.call)]
-        turns = [pending.submit(_Turn(_call(b""), [], it.call_queue)) for it in unsent]
+        turns = [pending.submit(_turn_after(it)) for it in _users(self, pending.open.values())]
         return pending.submit(_Drop(_call(msgspec.json.encode({"checkpoint": self})), turns, None))
+
+
+def is_held_by(checkpoint: Checkpoint, manifest: str) -> bool:
+    """Whether the manifest that its name now has is still what the value stands for."""
+    return not checkpoint.sha256 or is_of_file(manifest, checkpoint.sha256)
+
+
+def _users(checkpoint: Checkpoint, calls: Iterable[Work]) -> list[Work]:
+    """Those that were given it, or a future of such a call. Any chat may hold a file, and a worker
+    does not keep a chat's messages, so every call of a model counts as a file's user."""
+    users: dict[Work, None] = {}
+
+    def uses(work: Work) -> bool:
+        call = work.call
+        given = [call.args, call.object.init_args if call.object else b""]
+        for hole in work.holes:
+            if (maker := hole._work) and (maker in users or (maker.local and uses(maker))):
+                return True
+            given.append(getattr(hole, "_data", b""))
+        return any(checkpoint.name in names_in(each) for each in given)
+
+    for work in calls:
+        is_a_files_chat = checkpoint.sha256 and work.call.kind is CallKind.MODEL
+        is_unsent_rewind = work.started < 0 and is_rewind(work.call)
+        if is_a_files_chat or is_unsent_rewind or (work.call.kind in _MAY_USE and uses(work)):
+            users[work] = None
+    return [*users]
+
+
+def _turn_after(work: Work) -> Work:
+    work.call_queue = work.call_queue or [work]
+    return _Turn(_call(b""), [], work.call_queue)
 
 
 def new_checkpoint(name: str | None) -> Checkpoint:
@@ -63,6 +97,7 @@ def _last_save(self: object) -> None: ...
 
 METHODS = {CHECKPOINT: _checkpoint, REWIND: _rewind, TAKE_UP: _take_up, LAST_SAVE: _last_save}
 """Every class with a directory is given these."""
+_MAY_USE = CallKind.TOOL, CallKind.METHOD, CallKind.AGENT
 _SETS_A_NAME, _TAKES_FILES = (f".{CHECKPOINT}", f".{TAKE_UP}"), (f".{REWIND}", f".{TAKE_UP}")
 
 
@@ -118,7 +153,8 @@ def why_absent(checkpoint: Checkpoint) -> str:
     if not checkpoint.name:
         return "that is not a stoker.Checkpoint"
     name, owner = checkpoint.name[:80], checkpoint.session[:80]
-    return f"the checkpoint {name!r} of the session {owner!r} has been dropped, or was never made"
+    how = "dropped or replaced" if checkpoint.sha256 else "dropped"
+    return f"the checkpoint {name!r} of the session {owner!r} has been {how}, or was never made"
 
 
 def why_not_droppable(checkpoint: Checkpoint, session: str) -> str:
@@ -136,7 +172,8 @@ def _call(args: bytes) -> Call:
 
 
 class _Turn(Work):
-    """Ends when the calls before it on its object have settled, whatever their outcomes."""
+    """Ends when the calls before it in its queue have settled, whatever their outcomes. Only a
+    cancelled call of a model is not waited for."""
 
     __slots__ = ()
     local = True

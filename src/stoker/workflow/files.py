@@ -77,7 +77,7 @@ class File:
         digest = sha256(data).hexdigest()  # In the name too, so that no save moves another's.
         seed = f"{attempt.key} {len(files.saved)} {digest}"
         name = "file-" + xxh3_128_hexdigest(seed.encode())[:24]
-        files.saved.append(NewFile(name, path, data))
+        files.saved.append(NewFile(name, path, data, digest))
         return cls(id_in(attempt.session), name, path, len(data), media_type or default, digest)
 
     def read(self) -> bytes:
@@ -96,11 +96,12 @@ class File:
 
     @property
     def checkpoint(self) -> Checkpoint:
-        """Its name. To fork this gives a workspace that holds what the name has by then."""
-        return Checkpoint(self.session, self.name)
+        """To fork this gives a workspace that holds only this file."""
+        return Checkpoint(self.session, self.name, self.sha256)
 
     def drop(self) -> Future[None]:
-        """Inside an agent: free the file. A chat that still holds it can make no more calls."""
+        """Inside an agent: free the file, after the earlier calls that may need it. A chat that
+        still holds it can make no more calls."""
         return self.checkpoint.drop()
 
     def part(self) -> dict[str, Any]:

@@ -28,10 +28,10 @@ async def pack_file(
     """Return what a result says of it, and the blobs to store first."""
     serials = count()
 
-    def name(blob: bytes) -> str:
-        return name_blob(shard, f"{prefix}{next(serials):x}", blob)
+    def name(blob: bytes, ending: str) -> str:
+        return name_blob(shard, f"{prefix}{next(serials):x}{ending}", blob)
 
-    blobs = await pack_part([], stored_path(file.path), 0, file.data, at, name)
+    blobs = await pack_part([], stored_path(file.path), 0, file.data, at, name, file.sha256)
     return KeptFile(file.name, body_of([*blobs][-1]), layer), blobs
 
 

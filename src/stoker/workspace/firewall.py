@@ -24,6 +24,7 @@ DEFAULT_PORTS = 80, 443
 FRESH_S = 30.0
 """A command that starts later than this after the last look-up has the names looked up again."""
 _ENTRY = re.compile(r"([a-z0-9_][a-z0-9_.-]{0,252})(?::([1-9][0-9]{0,4}))?", re.ASCII | re.I)
+_OWN_LOOPBACK = re.compile(r"(.*\.)?localhost\.?|127\.[0-9.]+|0\.0\.0\.0", re.I)
 _RULES = """
 table inet stoker {
     set allowed { type ipv4_addr . inet_service; }
@@ -50,6 +51,11 @@ def ports_by_host(entries: Sequence[str]) -> dict[str, set[int]]:
                 f"each of `hosts` is a name or an IPv4 address, perhaps with a port, such as "
                 f'"pypi.org" or "10.0.0.7:5432", and {entry!r} is not'
             )
+        if _OWN_LOOPBACK.fullmatch(found[1]):
+            raise ConfigError(
+                f"in a workspace, {entry!r} is its own loopback, which it can always reach. For "
+                f"the machine's, list and use the name {MACHINE}"
+            )
         hosts.setdefault(found[1], set()).update([int(found[2])] if found[2] else DEFAULT_PORTS)
     return hosts
 
@@ -59,7 +65,7 @@ def _addresses_of(host: str) -> list[str]:
     with suppress(OSError, UnicodeError):
         found = socket.getaddrinfo("127.0.0.1" if host == MACHINE else host, 0, socket.AF_INET)
         addresses = (str(each[4][0]) for each in found)
-        return [*dict.fromkeys(GATEWAY if it == "127.0.0.1" else it for it in addresses)]
+        return [*dict.fromkeys(GATEWAY if it.startswith("127.") else it for it in addresses)]
     return []
 
 
@@ -92,7 +98,7 @@ class Firewall:
         if now != known and pairs:
             elements = ", ".join(f"{IPv4Address(address)} . {port}" for address, port in pairs)
             self._apply(f"add element inet stoker allowed {{ {elements} }}")
-        lines = (f"{it} {host}\n" for host in now if host != "localhost" for it in now[host])
+        lines = (f"{it} {host}\n" for host in now for it in now[host])
         text = "".join(["127.0.0.1 localhost\n::1 localhost\n", *lines]).encode()
         os.truncate(self._names.fileno(), os.pwrite(self._names.fileno(), text, 0))
         self._addresses = now

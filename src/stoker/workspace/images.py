@@ -5,6 +5,7 @@ its C library, and started through that library's loader, so the image may have 
 """
 
 import ctypes
+import errno
 import os
 import sys
 from collections.abc import Callable, Container, Iterator
@@ -16,7 +17,7 @@ from stoker.errors import ConfigError
 PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 _OWN = "/.stoker"
 _REPLACED = "/proc", "/sys", "/dev", "/tmp", "/workspace", _OWN
-_AT_BASE = 7
+_AT_BASE, _LINKS_MAX = 7, 40
 _PROGRAMS = Path(__file__).resolve().parent
 
 
@@ -61,7 +62,9 @@ def _entries(image: str, folder: str, is_replaced: Callable[[str], bool]) -> Ite
     for entry in sorted(os.scandir(image + folder), key=lambda each: each.name):
         if is_replaced(path := f"{folder}/{entry.name}"):
             continue
-        if entry.is_symlink():
+        if entry.is_symlink() and path == "/etc":
+            yield from _linked_settings(image, is_replaced)
+        elif entry.is_symlink():
             yield from ("--symlink", os.readlink(entry), path)
         elif entry.is_dir() and (path == "/etc" or _is_empty(entry)):
             yield from (
@@ -71,6 +74,28 @@ def _entries(image: str, folder: str, is_replaced: Callable[[str], bool]) -> Ite
             )
         else:
             yield from ("--ro-bind", entry.path, path)
+
+
+def _linked_settings(image: str, is_replaced: Callable[[str], bool]) -> Iterator[str]:
+    """Where /etc is a link, it becomes a folder of links, so that some files can be replaced."""
+    yield from ("--dir", "/etc")
+    target = _resolved(image, "/etc")
+    for name in sorted(os.listdir(image + target)) if os.path.isdir(image + target) else ():
+        if not is_replaced(path := f"/etc/{name}"):
+            yield from ("--symlink", f"{target}/{name}", path)
+
+
+def _resolved(image: str, path: str) -> str:
+    """As `realpath`, with the image as the root."""
+    done, names, links = "/", path.split("/"), 0
+    while names:
+        done = os.path.normpath(os.path.join(parent := done, names.pop(0)))
+        if done != "/" and os.path.islink(image + done):
+            if (links := links + 1) > _LINKS_MAX:
+                raise OSError(errno.ELOOP, f"its {path} is a loop of links")
+            target = os.readlink(image + done)
+            done, names[:0] = "/" if target.startswith("/") else parent, target.split("/")
+    return done
 
 
 def _is_empty(folder: os.PathLike[str]) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -26,6 +27,11 @@ STOP_S = 1.5
 done within the grace that a cancelled call has."""
 SEND_S = 30.0
 _SEAL = Path(__file__).with_name("seal_main.py")
+_OF_A_PATH = re.compile(r"Can't (find source path|mkdir|create file|make symlink)")
+_ABOUT_PATHS = (
+    "Each path in `readable` must exist on the sandbox's machine. With an `image`, it must exist "
+    "there too, or lie below a top-level folder that the image leaves empty or lacks"
+)
 
 Limit = Literal["", "time", "memory", "processes"]
 
@@ -147,7 +153,8 @@ class Jail:
         self._send({"env": limits.environment(), **sizes})
         if (line := await self._line()) != b'""' or (line := self._seal()):
             said = line.decode(errors="replace").strip()
-            raise ConfigError(f"commands cannot be confined ({said}). {WAYS_OUT}")
+            advice = _ABOUT_PATHS if _OF_A_PATH.search(said) else WAYS_OUT
+            raise ConfigError(f"commands cannot be confined ({said}). {advice}")
         if self._firewall:
             await self._firewall.raise_around(self._first_pid())
         if self._needs_uplink:

@@ -4,6 +4,7 @@ import asyncio
 import stat
 from collections.abc import Callable, Sequence
 
+from stoker.blobs.names import file_mark
 from stoker.errors import BadRequest, Conflict
 from stoker.protocol import stored
 from stoker.workspace import layers
@@ -16,10 +17,11 @@ NAME_BYTES_MAX, PATH_BYTES_MAX = 255, 1024
 
 async def pack_part(
     below: Sequence[Layer], path: bytes, offset: int, data: bytes, at: float,
-    name: Callable[[bytes], str],
+    name: Callable[[bytes, str], str], sha256: str,
 ) -> dict[str, bytes]:  # fmt: skip
     """Return the blobs of a layer that adds `data` to the file, with its manifest last.
-    `below` has the earlier parts, and `name` gives a blob its name."""
+    `below` has the earlier parts, and `sha256` is the digest of them all. `name` gives a blob a
+    name whose label has that ending."""
     parts = path.split(b"/")
     if path == TOP or len(path) > PATH_BYTES_MAX or max(map(len, parts)) > NAME_BYTES_MAX:
         raise BadRequest(
@@ -43,9 +45,9 @@ async def pack_part(
             frames += frames_of(data[start : start + FRAME_BYTES])
             await asyncio.sleep(0)
         pack = join_frames(frames)
-        blobs[pack_name := name(pack)] = pack
+        blobs[pack_name := name(pack, "")] = pack
         manifest.packs = [pack_name.partition("/")[2]]
     size = offset + len(data)
     manifest.items[path] = Item(stat.S_IFREG | 0o644, mtime_ns, size, b"".join(digests))
     blob = compress(stored.encode(manifest))
-    return blobs | {name(blob): blob}
+    return blobs | {name(blob, file_mark(sha256)): blob}

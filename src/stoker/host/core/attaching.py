@@ -3,6 +3,7 @@
 from stoker.host.core.state import SessionState
 from stoker.protocol import attachments
 from stoker.protocol.attachments import Manifests
+from stoker.protocol.steps import Target
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import ChatState
 
@@ -23,7 +24,10 @@ def for_a_chat(session: SessionState, chat: ChatState, transcript: Transcript) -
     return manifests | {it.name: "" for it in found if it.session != name}
 
 
-def for_a_tool(session: SessionState, args: bytes) -> Manifests | None:
+def for_a_tool(session: SessionState, args: bytes, target: Target | None) -> Manifests | None:
+    """A sandbox runs `__init__` only for a new object, or for one whose state it is sent."""
+    if target and (target.state is not None or not target.state_version):
+        args = b"%b%b" % (args, target.init_args) if target.init_args != b"{}" else args
     if attachments.OF_A_FILE not in args:
         return None
     kept = session.history.kept

@@ -38,7 +38,7 @@ from stoker.host.storage.records import (
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import OutcomeStatus, failed
 from stoker.workflow.calls import FROM_THE_USER, Call, CallKind
-from stoker.workflow.checkpoints import checkpoint_in, why_not_droppable
+from stoker.workflow.checkpoints import checkpoint_in, is_held_by, why_not_droppable
 from stoker.workflow.encoding.outlines import ask_the_same
 
 STEPS_BEYOND_SLOTS = 32
@@ -127,8 +127,9 @@ class CallHandler:
         elif checkpoints.is_in_use(session, tree, name):
             tree.drops[future] = None
         else:
-            if name in session.history.kept:
-                self._proposals.propose(session, Kept(name))
+            if (kept := session.history.kept.get(name)) and is_held_by(given, kept.manifest):
+                base = kept.manifest if given.sha256 else ""
+                self._proposals.propose(session, Kept(name, base=base))
             self._proposals.settle(future, OutcomeStatus.OK, b"null")
 
     def hand_out_messages(self, session: SessionState, tree: AgentTree) -> None:

@@ -311,7 +311,8 @@ class Dispatch:
                 if step.failures and step.failed_under not in (0, history.fence):
                     step.failures = 0  # What they did went with their sandbox, so they are undone.
                 target.is_last_try = step.failures >= call.retries
-        named = attaching.for_a_tool(step.session, call.args) if history.kept else None
+                target.is_a_retry = step.failures > 0
+        named = attaching.for_a_tool(step.session, call.args, target) if history.kept else None
         return Invoke(
             call.name, call.args, history.opened.version, target, step.session.tenant,
             history.loop_rules, self._state.lineage, False, named,

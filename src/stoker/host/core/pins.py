@@ -14,7 +14,7 @@ from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import AgentTree, FutureState, HostState, SessionState
 from stoker.host.storage.records import Kept, Pinned
 from stoker.protocol.outcomes import OutcomeStatus, failed
-from stoker.workflow.checkpoints import is_rewind, object_name, source_of, why_absent
+from stoker.workflow.checkpoints import is_held_by, is_rewind, object_name, source_of, why_absent
 from stoker.workflow.keeping import LAST_SAVE
 
 
@@ -40,11 +40,14 @@ class Pins:
         if future.call.name.endswith(f".{LAST_SAVE}") and not _has_more_to_save(future):
             self._proposals.settle(future, OutcomeStatus.OK, b"null")
             return False
-        if not is_rewind(future.call) or checkpoints.pin_of(future):
+        if not is_rewind(future.call):
             return True
-        if (wanted := source_of(future.call, session.history.kept)) is None:
+        pin, wanted = checkpoints.pin_of(future), source_of(future.call, session.history.kept)
+        if wanted is None or (pin and is_held_by(wanted, pin.files.manifest)):
             return True
-        if wanted.name and wanted.session != session.name:
+        if pin:
+            self.refuse(future, "NotFound", why_absent(wanted))
+        elif wanted.name and wanted.session != session.name:
             tree.pinning[future] = None
             self._outbox.append(Borrow(future, wanted))
         elif wanted.name in session.history.kept:

@@ -19,7 +19,7 @@ from stoker.host.core.state import (
     StepState,
 )
 from stoker.protocol.moves import COPY_ATTEMPT
-from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
+from stoker.protocol.outcomes import OK, UNDONE, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.steps import (
     Done,
     Kept,
@@ -188,6 +188,9 @@ class StepReports:
             self._dispatch.drop(done.instance, done.key, done.shard)
             self._counters["retries_free"] += 1
             step.suspicion = result.suspicion or step.suspicion
+            if result.retry is Retry.FREE and step.failures and _kind_of(result) == UNDONE:
+                step.failures = 0
+                self._dispatch.store_attempts(step, step.stored or _stored_suspicion(step))
             self._dispatch.bounce(step, held_back)
         elif result.retry is Retry.COUNTED and step.failures < step.future.call.retries:
             self._dispatch.drop(done.instance, done.key, done.shard)
@@ -339,8 +342,12 @@ def _needs_operator(step: StepState, result: Result) -> bool:
     session = step.session
     if step.chat is None or result.status is OK or session.is_gateway:
         return False
-    kind, may_share = json.decode(result.value, type=Failure).kind, session.salt[1]
+    kind, may_share = _kind_of(result), session.salt[1]
     return kind == "UnknownEngine" or (kind == "NoPrivateCache" and may_share)
+
+
+def _kind_of(failure: Result) -> str:
+    return json.decode(failure.value, type=Failure).kind
 
 
 def _is_lost(server: InstanceState, step: StepState) -> bool:

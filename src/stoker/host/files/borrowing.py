@@ -27,7 +27,7 @@ from stoker.host.storage.records import Kept
 from stoker.ledger.interface import Ledger
 from stoker.protocol import requests as rq
 from stoker.protocol.files import FilesFound
-from stoker.workflow.checkpoints import Checkpoint, why_absent
+from stoker.workflow.checkpoints import Checkpoint, is_held_by, why_absent
 
 RETRY_S, RETRY_MAX_S, WARN_AFTER_TRIES = 0.05, 5.0, 7
 NAME_CHARS_MAX = 1000
@@ -68,7 +68,8 @@ class Borrower:
             if max(len(source.session), len(source.name)) <= NAME_CHARS_MAX:
                 found = await self._ask(rq.LocateFiles(source.session, session.tenant, source.name))
                 assert isinstance(found, FilesFound)
-                return found
+                if is_held_by(source, found.manifest):
+                    return found
         except (NotFound, BadRequest):
             pass
         raise NotFound(why_absent(source))

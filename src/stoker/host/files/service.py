@@ -4,9 +4,12 @@ A read runs no agent and writes nothing. For a session that is not in memory it 
 A change is one `Kept` record, whose blobs are durable first. See journal/files-from-outside.md.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
-from typing import Protocol
+from hashlib import sha256
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 
@@ -36,8 +39,11 @@ from stoker.protocol.files import (
     check_kept_name,
 )
 from stoker.workflow.checkpoints import Checkpoint, why_absent
+from stoker.workspace.layers import PIECE_BYTES
 from stoker.workspace.reading import StoredFiles, stored_path
 from stoker.workspace.uploading import pack_part
+
+UPLOADS_MAX = 1000
 
 Read = rq.ListFiles | rq.ReadFile | rq.LocateFiles
 
@@ -57,6 +63,8 @@ class FileService:
     def __init__(self, ctx: NodeContext, runtime: Runtime, borrower: Borrower) -> None:
         self.stored = StoredFiles(ctx.ledger.blobs)
         self._ctx, self._rt, self._borrower = ctx, runtime, borrower
+        self._digests: dict[str, Any] = {}
+        """The running SHA-256 of each upload that may have more parts, by its last manifest."""
 
     async def serve(
         self, manager: ShardManager, request: rq.OfFiles, look_up: LookUp, barrier: Barrier
@@ -155,7 +163,8 @@ class FileService:
         self, manager: ShardManager, session: SessionState, request: rq.WriteFile | rq.KeepFiles
     ) -> Kept:
         if isinstance(request, rq.KeepFiles):
-            source = Checkpoint(request.source or request.session, request.source_name)
+            owner = request.source or request.session
+            source = Checkpoint(owner, request.source_name, request.sha256)
             return await self._borrower.link(manager.blobs, session, source)
         if len(request.data) > UPLOAD_PART_BYTES or request.offset % UPLOAD_PART_BYTES:
             raise BadRequest(f"each part of an upload but the last has {UPLOAD_PART_BYTES} bytes")
@@ -165,19 +174,40 @@ class FileService:
         below = await self.stored.stack(manager.shard.number, old.manifest) if old.name else []
         layer, named = self._rt.rng.getrandbits(64), list[str]()
 
-        def name(blob: bytes) -> str:
-            named.append(manager.blobs.name_in_layer(session.uid, layer, blob))
+        def name(blob: bytes, ending: str) -> str:
+            named.append(manager.blobs.name_in_layer(session.uid, layer, blob, ending))
             return named[-1]
 
         path, at = stored_path(request.path), self._rt.wall()
+        digest = await self._digest_so_far(manager.shard.number, old.manifest, request)
+        for start in range(0, len(request.data), PIECE_BYTES):
+            digest.update(memoryview(request.data)[start : start + PIECE_BYTES])
+            await asyncio.sleep(0)
         try:
-            blobs = await pack_part(below, path, request.offset, request.data, at, name)
+            blobs = await pack_part(
+                below, path, request.offset, request.data, at, name, digest.hexdigest()
+            )
             await self._ctx.ledger.blobs.put(blobs)
         except BaseException:
             manager.blobs.free(named)
             raise
         added = tuple(map(body_of, blobs))
+        if len(request.data) == UPLOAD_PART_BYTES:
+            self._digests[added[-1]] = digest
+            if len(self._digests) > UPLOADS_MAX:
+                del self._digests[next(iter(self._digests))]
         return Kept("", added[-1], (*old.layers, layer), added, base=old.manifest)
+
+    async def _digest_so_far(self, shard: int, manifest: str, request: rq.WriteFile) -> Any:
+        """The earlier parts are read again only if another host took them."""
+        if (digest := self._digests.pop(manifest, None)) is None:
+            digest = sha256()
+            with suppress(NotFound, BadRequest):  # The part is then refused.
+                for at in range(0, request.offset if manifest else 0, PIECE_BYTES):
+                    part = await self.stored.read(shard, manifest, request.path, at, PIECE_BYTES)
+                    digest.update(part.data)
+                    await asyncio.sleep(0)
+        return digest
 
 
 def _listing(named: Named) -> KeptNames:

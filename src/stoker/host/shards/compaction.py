@@ -198,7 +198,7 @@ class Compactor:
         It counts for its compressed size, so a takeover is seldom followed at once by a pass."""
         self._copied, log = contents.copied, self._shard.log
         self._shard.state.unbilled.merge(contents.unbilled.items())
-        self.usage.inherit_spilled(contents.spilled_bytes)
+        self.usage.inherit_spilled(contents.spilled_bytes, contents.links)
         log.sources = sources
         if sources.trimmed:  # The last owner was lost during a trim, and may have left keys.
             self.trimmed, log.logged = sources.trimmed - 1, sources.trimmed

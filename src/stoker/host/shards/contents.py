@@ -8,7 +8,7 @@ from msgspec import Raw
 from stoker.host.storage import aside, chunks
 from stoker.host.storage.bills import UsageCounts
 from stoker.host.storage.blobs import size_of
-from stoker.host.storage.files import files_added, files_in, own_bytes
+from stoker.host.storage.files import bodies_linked, files_added, files_in, own_bytes
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
     ENDINGS,
@@ -70,6 +70,8 @@ class Contents:
         self.weights: Counter[str] = Counter()
         """The weight of each tenant's records in the log."""
         self.spilled_bytes: Counter[str] = Counter()
+        self.links: list[tuple[str, str, str]] = []
+        """The session, tenant and body of each link that the log names."""
         """The size of each tenant's blobs that the log names, and no row."""
         self.copied: dict[str, int] = {}
         """For each session with records that were copied aside: the last one's sequence number."""
@@ -169,5 +171,6 @@ class Contents:
                 self.spilled_bytes[owner.tenant] += size_of(logged.blobs)
             if files_added(record):
                 self.spilled_bytes[owner.tenant] += own_bytes(files_in(0, [record]))
+                self.links += ((id, owner.tenant, body) for body in bodies_linked(record))
             self.live -= type(record) is Finished and not (row and row.state in ENDINGS)
         return size

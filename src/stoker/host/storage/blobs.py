@@ -57,9 +57,9 @@ class ShardBlobs:
         self._under_way.add(name)
         return name
 
-    def name_in_layer(self, uid: str, layer: int, data: bytes) -> str:
+    def name_in_layer(self, uid: str, layer: int, data: bytes, ending: str) -> str:
         """For a layer that this host writes itself."""
-        label = f"{layer_prefix(uid, self._epoch, layer)}{next(self._serials):x}"
+        label = f"{layer_prefix(uid, self._epoch, layer)}{next(self._serials):x}{ending}"
         self._under_way.add(name := name_blob(self._shard, label, data))
         return name
 

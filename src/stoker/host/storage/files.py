@@ -37,6 +37,10 @@ def own_bytes(names: Iterable[str]) -> int:
     return sum(parse_name(name).size for name in names if not is_link(name))
 
 
+def bodies_linked(record: object) -> list[str]:
+    return [body_of(name) for name in files_in(0, [record]) if is_link(name)]
+
+
 def holds_of(history: History) -> Iterator[Holds]:
     for entry in history.snapshots():
         if holds := history.saved.get(entry.state_version, entry).holds:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from stoker.containment import InternalErrors
 from stoker.frames.codec import ShardPiece
 from stoker.host.storage import packing
-from stoker.host.storage.files import files_added, files_in, own_bytes
+from stoker.host.storage.files import bodies_linked, files_added, files_in, own_bytes
 from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
@@ -195,6 +195,8 @@ class ShardLog:
         """The bytes that each session has added to the log, until someone takes the count."""
         self.spilled: defaultdict[str, float] = defaultdict(float)
         """The same, for the blobs of its large records and its directories."""
+        self.linked: list[tuple[str, str]] = []
+        """Likewise, each new link's session and body."""
         self.spills: dict[str, list[Spill]] = {}
         """By session: those that have committed, until a chunk has them."""
         self.growth = LogGrowth()
@@ -357,6 +359,7 @@ class ShardLog:
                 written[items[number][0]] += size
             for session, record in items if self._has_files else ():
                 if files_added(record):
+                    self.linked += ((session, body) for body in bodies_linked(record))
                     self.spilled[session] += own_bytes(files_in(self.shard, [record]))
             if self._purges:
                 kept = [type(record) is not Purged for _, record in items]

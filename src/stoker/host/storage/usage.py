@@ -1,7 +1,7 @@
 """How many bytes each tenant holds in one shard, and in all of them."""
 
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -37,8 +37,10 @@ class StoredBytes(NamedTuple):
 
 
 NOTHING = StoredBytes(BytesByTenant({}, {}), BytesByTenant({}, {}))
-Sealed = tuple[dict[str, int], dict[str, int]]
-"""The bytes in the log when a compaction began, and those of the blobs that it named."""
+Links = Counter[tuple[str, str]]
+"""How many links each tenant has to each body."""
+Sealed = tuple[dict[str, int], dict[str, int], dict[str, Links]]
+"""The bytes in the log when a compaction began, those of the blobs it named, and its links."""
 
 
 class Totals:
@@ -91,10 +93,6 @@ class StorageChanges(NamedTuple):
         return cls(Counter(), Counter(), Counter(), Counter())
 
 
-Links = Counter[tuple[str, str]]
-"""How many links each tenant has to each body."""
-
-
 class LinkedBodies:
     """Charges a tenant once for each body that its sessions have links to, in all of a host's
     shards. Hosts do not compare these, so each that has a link charges for the body."""
@@ -127,7 +125,9 @@ class UsageMeter:
         self._rows, self._blobs, self._log, self._spilled = self._parts
         self._replaced: list[tuple[Row | None, Row]] = []
         self.links: Links = Counter()
-        """Those of its rows. They are in none of its totals."""
+        """Those of its rows and its log. They are in none of its totals."""
+        self._logged_links: dict[str, Links] = {}
+        """The latter, by session."""
         self._linked: LinkedBodies | None = None
 
     def report_to(self, changes: StorageChanges, linked: LinkedBodies | None = None) -> None:
@@ -169,12 +169,17 @@ class UsageMeter:
         for tenant, part in weights.items():
             self._log.add(tenant, size * part // total)
 
-    def inherit_spilled(self, sizes: Mapping[str, int]) -> None:
+    def inherit_spilled(
+        self, sizes: Mapping[str, int], links: Iterable[tuple[str, str, str]]
+    ) -> None:
         self._spilled.replace({}, sizes)
+        for link in links:
+            self._add_logged_link(*link)
 
     def seal(self) -> Sealed:
         self.collect()
-        return self._log.by_tenant.copy(), self._spilled.by_tenant.copy()
+        links = {id: each.copy() for id, each in self._logged_links.items()}
+        return self._log.by_tenant.copy(), self._spilled.by_tenant.copy(), links
 
     def replace_row(self, old: Row | None, new: Row) -> None:
         """It waits for `count_rows`, since the log is charged for the same bytes till then."""
@@ -188,13 +193,19 @@ class UsageMeter:
 
     def settle(self, sealed: Sealed) -> None:
         """That much of the log has been trimmed."""
-        for totals, sizes in zip((self._log, self._spilled), sealed, strict=True):
+        for totals, sizes in zip((self._log, self._spilled), sealed[:2], strict=True):
             totals.replace(sizes, {})
+        for id, links in sealed[2].items():
+            logged = self._logged_links.pop(id, Counter())
+            self._add_links(logged & links, -1)
+            if later := logged - links:
+                self._logged_links[id] = later
 
     def delete(self, id: str, row: Row | None, spilled_bytes: int) -> None:
         """Call it while the session is still known."""
         self.collect()
         self._add_row(row, -1)
+        self._add_links(self._logged_links.pop(id, Counter()), -1)
         self._spilled.add(self._tenant_of(id) or "", -spilled_bytes)
 
     def _add_row(self, row: Row | None, sign: int) -> None:
@@ -204,11 +215,18 @@ class UsageMeter:
             self._rows.add(row.tenant, sign * (ROW_BYTES + NAME_BYTES * names + packed_bytes(row)))
             self._blobs.add(row.tenant, sign * (row.blob_bytes + own_bytes(row.files)))
             if links := Counter((row.tenant, body_of(it)) for it in row.files if is_link(it)):
-                for link, count in links.items():
-                    if left := self.links.pop(link, 0) + sign * count:
-                        self.links[link] = left
-                if self._linked is not None:
-                    self._linked.add(links, sign)
+                self._add_links(links, sign)
+
+    def _add_logged_link(self, id: str, tenant: str, body: str) -> None:
+        self._logged_links.setdefault(id, Counter())[tenant, body] += 1
+        self._add_links(Counter([(tenant, body)]), 1)
+
+    def _add_links(self, links: Links, sign: int) -> None:
+        for link, count in links.items():
+            if left := self.links.pop(link, 0) + sign * count:
+                self.links[link] = left
+        if self._linked is not None:
+            self._linked.add(links, sign)
 
     def collect(self) -> None:
         """Take in what has committed."""
@@ -217,3 +235,7 @@ class UsageMeter:
                 if (tenant := self._tenant_of(id)) is not None:
                     totals.add(tenant, round(size))
             sizes.clear()
+        while self.log.linked:
+            id, body = self.log.linked.pop()
+            if (tenant := self._tenant_of(id)) is not None:
+                self._add_logged_link(id, tenant, body)
