@@ -256,6 +256,6 @@ def test_a_streams_ids_are_found_however_it_is_cut():
     ]
     stream = b"".join(b"data: %b\n\n" % json.dumps(event).encode() for event in events)
     for cut in range(len(stream)):
-        feed = noting_tokens(bool, listed := ListedTokens())
+        feed = noting_tokens(listed := ListedTokens())
         feed(stream[:cut]), feed(stream[cut:])
         assert listed == ListedTokens([11, 12, 13], 2)

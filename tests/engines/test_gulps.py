@@ -3,15 +3,20 @@
 import asyncio
 import json
 import re
+import socket
+from collections import deque
+from itertools import pairwise
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
 
-from stoker.control.executors import Completion
-from stoker.engines import gulps, repeats, replies
+from stoker.control.executors import Completion, ListedTokens
+from stoker.engines import gulps, http, repeats, replies
 from stoker.engines.evidence import evidence_of
 from stoker.engines.failures import EngineError
+from stoker.engines.listing import noting_tokens
 from stoker.protocol.live import joined
 from tests.engines.mock import DONE, ask, delta, engine_on, streamed
 from tests.engines.test_evidence import spoil
@@ -107,6 +112,70 @@ def test_no_damage_to_an_event_passes_for_a_repeat(monkeypatch):
             patch.setattr(replies, "read_run", lambda *_: None)
             assert quick == read(pieces, evidence), seed
     assert sum(map(bool, sizes)) > 2000
+
+
+HEAD = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nConnection: close\r\n"
+    b"Transfer-Encoding: chunked\r\n\r\n"
+)
+
+
+def read_from_a_socket(writes, lends):
+    """Each write is one gulp."""
+    shown, outcomes, note = [], [], noting_tokens(listed := ListedTokens())
+    evidence = evidence_of("vllm", "0.36.0", "", "")
+    reader = replies.ReplyReader(
+        Completion("c", [], OPTIONS, on_text=shown.append), False, evidence
+    )
+    near, far = socket.socketpair()
+    with near, far:
+        near.setblocking(False)
+        connection = http._HttpConnection(deque())
+        extras = {"socket": near}.get
+        connection.connection_made(Mock(get_extra_info=extras, is_closing=bool))
+        pace = gulps.Pace("h", lambda: True, reader if lends else None, note)
+        exchange = http.Exchange(
+            outcomes.append, lambda it: note(it) or reader.feed_events(it), pace
+        )
+        connection.send(exchange, [])
+        for data in writes:
+            if source := connection._source:
+                far.sendall(data)
+                gulps._Gulps()._read([source])
+            else:
+                connection.data_received(data)
+        connection.connection_lost(None)
+    try:
+        if isinstance(outcomes[0], Exception):
+            raise outcomes[0]
+        reader.end_events(reset=False)
+        return reader.result(100), joined(shown), reader.last_token, reader.tally.leaps, listed
+    except (EngineError, ConnectionError) as error:
+        return type(error), str(error), joined(shown)
+
+
+async def test_events_that_bypass_the_parsers_change_no_outcome(monkeypatch):
+    """Chunks hold one event, several or a part of one, and some are damaged."""
+    monkeypatch.setattr(gulps._Gulps, "await_tick", lambda _: None)
+    take, taken = repeats.Repeats.take, []
+    monkeypatch.setattr(repeats.Repeats, "take", lambda *it: taken.append(take(*it)) or taken[-1])
+    for seed in range(1500):
+        rng = Random(seed)
+        stream = events_of(rng, True, True)
+        ends = {it.end() for it in re.finditer(b"\n\n", stream) if rng.randrange(6)}
+        ends = sorted({0, len(stream), *ends, *rng.sample(range(len(stream)), rng.randrange(2))})
+        sizes = rng.choice([b"%x", b"%X", b"0%x", b"%x;a=b"])
+        chunks = [b"%b\r\n%b\r\n" % (sizes % (b - a), stream[a:b]) for a, b in pairwise(ends)]
+        if not rng.randrange(3):
+            chunk = chunks[number := rng.randrange(len(chunks))]
+            at, junk = rng.choice([0, 2, 3, -2, -1, len(chunk) // 2]), rng.choice([b"0", b"\xff"])
+            chunks[number] = chunk[:at] + junk + chunk[at:]
+        writes = [HEAD]
+        for chunk in [*chunks, b"0\r\n\r\n"]:
+            at = rng.choice([0, 0, 0, 0, len(chunk), rng.randrange(len(chunk))])
+            writes[-1:] = filter(None, [writes[-1] + chunk[:at], chunk[at:]])
+        assert read_from_a_socket(writes, True) == read_from_a_socket(writes, False), seed
+    assert sum(taken) > 500
 
 
 @pytest.mark.parametrize(

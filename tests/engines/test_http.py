@@ -144,8 +144,8 @@ def test_a_long_stream_over_tls_is_read_in_gulps_and_its_connection_is_kept(
 
         def let_all_read():
             for group in ticks[0].groups:
-                for stream in list(group):
-                    stream.let_read()
+                for source in list(group):
+                    source.stream.let_read()
 
         server = await asyncio.start_server(lambda *it: served.put_nowait(it), "127.0.0.1", ssl=tls)
         client = HttpClient(URL(f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"), "", 60)

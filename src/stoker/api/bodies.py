@@ -15,6 +15,7 @@ from stoker.api.checks import check_labels, check_unambiguous, compacted, decode
 from stoker.errors import BadRequest
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
+from stoker.protocol.entrances import Entrance
 from stoker.protocol.files import FilesReply
 from stoker.protocol.operations import OperationReply
 from stoker.protocol.outcomes import Failure
@@ -144,7 +145,7 @@ class TextCursor(Struct, gc=False):
     value: str
 
 
-StreamItem = Emitted | Provisional | TextCursor | Status
+StreamItem = Emitted | Provisional | TextCursor | Entrance | Status
 """A `Status` is the last item of a stream: the session has stopped, and all its events are sent."""
 
 STREAM_ITEMS: dict[bytes, type[StreamItem]] = {

@@ -38,11 +38,13 @@ from stoker.api.origins import add_origin_headers, note_origin
 from stoker.api.parsing import Parsers
 from stoker.api.polls import SharedPolls
 from stoker.api.routes import POLLS, SESSIONS, SHARDS, SURVEYS, WATCH
+from stoker.api.viewers import ENTRANCE
 from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
 from stoker.observe import metrics
 from stoker.observe.watch import OverviewCache
+from stoker.protocol.entrances import HOST_HEADER, entrance_of
 from stoker.protocol.operations import ReadUsage, UsageReport
 from stoker.protocol.requests import CALLER_WAITS, Sessions, TimelineReply
 from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
@@ -194,7 +196,8 @@ async def _ready(request: web.Request) -> web.StreamResponse:
         )
     if not request.app[_HAS_APP]():
         raise Unavailable("this sandbox is still importing the app, or cannot start a worker")
-    return await _health(request)
+    headers = ((HOST_HEADER, entrance.id),) if (entrance := request.app.get(ENTRANCE)) else ()
+    return await reply_encoded(request, b'{"status":"ok"}', headers=headers)
 
 
 async def _node_metrics(request: web.Request) -> web.Response:
@@ -264,6 +267,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     if sessions is None:
         return app
     app[SESSIONS] = sessions
+    app[ENTRANCE] = entrance_of(ctx.node, ctx.incarnation)
     app[POLLS] = SharedPolls(app[_TIMESHARE])
     app[SURVEYS] = {}
     app[WATCH] = OverviewCache(sessions)

@@ -16,6 +16,7 @@ from stoker.api.bodies import (
     present_status,
 )
 from stoker.api.live import TextReader, update_in
+from stoker.protocol.entrances import Entrance
 from stoker.protocol.requests import Events, LiveUpdate, Provisional, ReadEvents, Reply, Sessions
 
 HEARTBEAT_S = 30.0
@@ -39,6 +40,8 @@ CURSOR_CHARS_MAX = 4000
 _PUSHED_MAX = 1000
 _PIECE, _LAST_PIECE = b"event: tokens\n:more\ndata: ", b"event: tokens\nid: "
 """How their frames begin. The comment marks a piece that only the `id` of a later one covers."""
+_OWNER = b":owner "
+"""A comment, since a reader may as well stay where it is."""
 
 _encode = msgspec.json.Encoder().encode
 _DECODERS = {name: msgspec.json.Decoder(kind).decode for name, kind in STREAM_ITEMS.items()}
@@ -120,6 +123,8 @@ class FrameWriter:
             elif type(item) is TextCursor:
                 frames.append(self.encode_text(pieces, item.value))
                 pieces.clear()
+            elif type(item) is Entrance:
+                frames.append(b"%b%b %b\n\n" % (_OWNER, item.address.encode(), item.id.encode()))
             else:
                 data, id = on_one_line(_encode(item)), b""  # A line break would end the field.
                 if type(item) is Emitted:
@@ -165,6 +170,10 @@ class EventStreamDecoder:
             if frame.startswith(_LAST_PIECE):
                 id, _, data = frame.partition(b"\ndata: ")
                 item = _decode_piece(data)
+            elif frame.startswith(_OWNER):
+                address, _, name = frame[len(_OWNER) :].decode(errors="replace").partition(" ")
+                items.append(Entrance(address, name))
+                continue
             else:
                 fields = dict(line.partition(b": ")[::2] for line in frame.split(b"\n"))
                 decode, id = _DECODERS.get(fields.get(b"event", b"")), fields.get(b"id", b"")

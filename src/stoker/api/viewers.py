@@ -18,10 +18,13 @@ from stoker.api.streams import (
     advance,
 )
 from stoker.errors import NotFound, StokerError
+from stoker.protocol.entrances import Entrance
 from stoker.protocol.requests import Events, LiveUpdate, ReadEvents, Reply
 
 SLOW_READER_S = 0.1
 """How often to look whether a reader that had fallen behind has room again."""
+ENTRANCE = web.AppKey[Entrance | None]("entrance")
+"""This host's own."""
 
 Answer = tuple[Reply, list[bytes]]
 """A reply, and the values that were detached from it."""
@@ -38,6 +41,9 @@ class EventStream:
         self._request, self._transport, self._ask = request, request.transport, ask
         self._is_chunked = request.version >= HttpVersion11
         self._response = web.StreamResponse(headers=STREAM_HEADERS)
+        own = request.app[ENTRANCE]
+        self._entrance = own if own and request.headers.get("Host") == own.address else None
+        """None: the client came through a proxy, and so is not told of other hosts."""
 
     async def serve(self, first: ReadEvents) -> web.StreamResponse:
         reader = None if first.tokens_after is None else TextReader(first.tokens_after, self._show)
@@ -59,6 +65,9 @@ class EventStream:
             answer, values = await reader.poll(self._ask_with_room, question, _update_in)
         batch, following = advance(question, answer)
         assert isinstance(answer, Events)
+        owner = answer.live.owner if answer.live and following else None
+        if owner and self._entrance not in (None, owner):
+            batch.append(owner)
         if not response.prepared:
             generation = response.headers[GENERATION_HEADER] = answer.status.generation
             self._frames = FrameWriter(generation, question.after, question.cursor_at)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from stoker.api.bodies import Emitted, Status, StreamItem, TextCursor
 from stoker.api.streams import HEARTBEAT_S
+from stoker.client.detours import Detours
 from stoker.client.errors import ClientClosed, InDoubt, Unreachable
 from stoker.client.hosts import (
     SHUN_TICKS,
@@ -26,6 +27,7 @@ from stoker.client.hosts import (
 )
 from stoker.client.links import HostLink
 from stoker.errors import ConfigError, StokerError, Unavailable
+from stoker.protocol.entrances import Entrance
 from stoker.protocol.requests import ReadEvents
 
 RETRY_MIN_S = 1.5
@@ -143,6 +145,7 @@ class Failover:
     ) -> None:
         self._connect_timeout_s = connect_timeout_s
         self._hosts = [KnownHost(link) for link in links]
+        self._detours = Detours(self._hosts)
         self._timeout_s = math.inf if timeout_s is None else timeout_s
         self._rng = rng
         self._retries = _Retries()
@@ -189,14 +192,15 @@ class Failover:
         """Yield each item once and in order, whichever hosts it takes, and last the status."""
         await self._enter_loop()
         host, outage, after, at = None, None, request.after, request.cursor_at
-        text = request.tokens_after
+        text, owner = request.tokens_after, None
         while True:
-            host = self._choose(request.session, instead_of=host)
+            host, is_detour = owner or self._choose(request.session, instead_of=host), bool(owner)
+            owner = visit = None
             request = replace(request, after=after, cursor_at=at, tokens_after=text)
             attempt = self._attempt(host, request.session, HEARTBEAT_S, outage)
             try:
                 async with aclosing(host.link.follow(request)) as batches:
-                    while True:
+                    while owner is None:
                         batch = await host.make(attempt, anext(batches, None))
                         if batch is None:
                             raise Unavailable("it closed the stream")
@@ -209,12 +213,19 @@ class Failover:
                                 text = item.value
                             elif isinstance(item, Emitted):
                                 after, at = item.seq, item.at
+                            elif isinstance(item, Entrance):
+                                visit = self._detours.reach(host, item)
+                                continue
                             yield item
                             if isinstance(item, Status):
                                 return
                         self._watch()
                         attempt.renew()
+                        if visit and visit.done():
+                            owner, visit = visit.result(), None
             except Unavailable as error:
+                if is_detour:
+                    self._detours.shun(host)
                 outage = await self._back_off(outage, attempt, error)
 
     def _attempt(
@@ -276,10 +287,14 @@ class Failover:
                 "for each loop, or share a Client"
             )
         self._loop, self._pid = loop, os.getpid()
+        links = [host.link for host in self._all_hosts()]
         self._hosts = [KnownHost(host.link).share_signs() for host in self._hosts]
-        self._retries, self._watcher = _Retries(), None
-        for closing in [host.link.close() for host in self._hosts]:
+        self._retries, self._watcher, self._detours = _Retries(), None, Detours(self._hosts)
+        for closing in [link.close() for link in links]:
             await closing
+
+    def _all_hosts(self) -> list[KnownHost]:
+        return [*self._hosts, *self._detours.guests.values()]
 
     def _watch(self) -> None:
         if self._closed:
@@ -291,13 +306,14 @@ class Failover:
         while True:
             await asyncio.sleep(TICK_S)
             alive = sum(not host.lost for host in self._hosts)
-            for host in self._hosts:
-                alone = alive == (not host.lost)
+            guests = [host for host in self._detours.guests.values() if host.attempts]
+            for host in (*self._hosts, *guests):
+                alone = alive == (not host.lost) and host not in guests
                 host.tick(SILENT_TICKS_ALONE if alone else SILENT_TICKS)
                 if host.quiet_ticks == SHUN_TICKS and (heard := self._heard_hosts()):
                     host.ask_elsewhere(self._rng.choice(heard))
             self._retries.tick()
-            if not self._retries.line and not any(host.attempts for host in self._hosts):
+            if not self._retries.line and not any(host.attempts for host in self._all_hosts()):
                 return
 
     async def close(self) -> None:
@@ -306,11 +322,11 @@ class Failover:
         await self._enter_loop()
         self._closed = True
         self._retries.allow(len(self._retries.line))
-        asking = (task for host in self._hosts for task in (host.probe, host.second_opinion))
-        tasks = [task for task in (self._watcher, *asking) if task]
+        asking = (task for host in self._all_hosts() for task in (host.probe, host.second_opinion))
+        tasks = [task for task in (self._watcher, *asking, *self._detours.tasks()) if task]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        for host in self._hosts:
+        for host in self._all_hosts():
             host.abandon()
             await host.link.close()

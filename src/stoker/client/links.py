@@ -1,5 +1,6 @@
 """One try of one request at one host: over HTTP, or straight at a `Sessions`."""
 
+import asyncio
 import time
 from collections.abc import AsyncGenerator, Awaitable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -27,6 +28,7 @@ from stoker.observe.overview import Overview
 from stoker.observe.watch import OverviewCache
 from stoker.protocol import operations as op
 from stoker.protocol import requests
+from stoker.protocol.entrances import HOST_HEADER, Entrance
 from stoker.protocol.files import BYTES_TYPE, FilePart
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.requests import ReadEvents, Request, Sessions
@@ -264,7 +266,7 @@ class _Connector(aiohttp.TCPConnector):
 class HttpLink:
     def __init__(self, address: str, token: str | None, ssl: SSLContext | None) -> None:
         self.name = str(_base_url(address)).rstrip("/")
-        self._ssl = ssl or True
+        self._token, self._ssl = token, ssl
         self._headers = {"Content-Type": "application/json"}
         if token is not None:
             if not token.strip().isprintable():
@@ -307,7 +309,9 @@ class HttpLink:
         if purpose not in self._pools:
             self._pools[purpose] = aiohttp.ClientSession(
                 connector=_Connector(
-                    limit=_CONNECTIONS_MAX[purpose], ssl=self._ssl, keepalive_timeout=_IDLE_S
+                    limit=_CONNECTIONS_MAX[purpose],
+                    ssl=self._ssl or True,
+                    keepalive_timeout=_IDLE_S,
                 ),
                 timeout=aiohttp.ClientTimeout(),
                 cookie_jar=aiohttp.DummyCookieJar(),
@@ -402,6 +406,27 @@ class HttpLink:
             async with self._pool("probes").get(f"{self.name}/ready") as response:
                 await response.read()
         return response.status == 200
+
+    def url_of(self, entrance: Entrance) -> str:
+        """Of another host of this one's cluster. Empty if that is no address."""
+        try:
+            return str(_base_url(f"{URL(self.name).scheme}://{entrance.address}").origin())
+        except ConfigError:
+            return ""
+
+    def sibling(self, url: str) -> "HttpLink":
+        return HttpLink(url, self._token, self._ssl)
+
+    async def leads_to(self, entrance: Entrance, timeout_s: float) -> bool:
+        """Whether that very host answers here, and is ready. It is asked without the token, since
+        a stranger may have its address on this side of a tunnel. A stream reuses the connection."""
+        with suppress(StokerError, TimeoutError), self._translating():
+            pool, url = self._pool("waiting"), f"{self.name}/ready"
+            asking = pool.get(url, headers={"Authorization": ""}, allow_redirects=False)
+            async with asyncio.timeout(timeout_s), asking as response:
+                if response.headers.get(HOST_HEADER) == entrance.id:
+                    return bool(await response.read())
+        return False
 
     async def _close(self, pools: dict[str, aiohttp.ClientSession]) -> None:
         for pool in pools.values():

@@ -6,10 +6,12 @@
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <ctype.h>
 #include <string.h>
 
 #define HOLES_MAX 4
 #define DIGITS_MAX 9
+#define CHUNK_DIGITS_MAX 6
 
 typedef struct {
     const char *at, *end;
@@ -77,6 +79,22 @@ static int read_event(Span *rest, Span *text, Counts *counts, const Span *litera
     return text->at && skip(rest, *literals);
 }
 
+/* Takes one of HTTP's chunks that is not the last, and has no extension. */
+static int read_chunk(Span *rest, Span *body) {
+    static const char line_end[] = "\r\n";
+    size_t size = 0;
+    for (int digits = 0; rest->at < rest->end && isxdigit((unsigned char)*rest->at); rest->at++) {
+        if (++digits > CHUNK_DIGITS_MAX)
+            return 0;
+        size = size * 16 + (size_t)(*rest->at <= '9' ? *rest->at - '0' : (*rest->at | 32) - 'a' + 10);
+    }
+    if (!size || !skip(rest, (Span){line_end, line_end + 2}) || (size_t)(rest->end - rest->at) < size)
+        return 0;
+    *body = (Span){rest->at, rest->at + size};
+    rest->at = body->end;
+    return skip(rest, (Span){line_end, line_end + 2});
+}
+
 static int span_of(PyObject *bytes, Span *span) {
     char *start;
     Py_ssize_t size;
@@ -86,12 +104,11 @@ static int span_of(PyObject *bytes, Span *span) {
     return 1;
 }
 
-static PyObject *scan(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+static PyObject *find(PyObject *const *args, Py_ssize_t given, int is_chunked) {
     Span events, holes, literals[HOLES_MAX + 1];
     Counts counts = {0};
-    (void)module;
     if (given != 4)
-        return PyErr_Format(PyExc_TypeError, "scan takes four arguments");
+        return PyErr_Format(PyExc_TypeError, "a scan takes four arguments");
     if (!span_of(args[0], &events) || !span_of(args[2], &holes))
         return NULL;
     if (holes.end - holes.at > HOLES_MAX)
@@ -107,18 +124,21 @@ static PyObject *scan(PyObject *module, PyObject *const *args, Py_ssize_t given)
     if (!array)
         return PyErr_NoMemory();
     const char *done = events.at;
-    for (Span rest = events;;) {
+    for (Span chunks = events, rest = is_chunked ? (Span){0} : events;;) {
         Span text = {0};
         Counts next = counts;
+        if (is_chunked && rest.at == rest.end && !read_chunk(&chunks, &rest))
+            break;
         if (!read_event(&rest, &text, &next, literals, holes))
             break;
-        *out++ = done == events.at ? '[' : ',';
+        *out = out == array ? '[' : ',';
+        out++;
         *out++ = '"';
         memcpy(out, text.at, (size_t)(text.end - text.at));
         out += text.end - text.at;
         *out++ = '"';
         counts = next;
-        done = rest.at;
+        done = !is_chunked ? rest.at : rest.at == rest.end ? chunks.at : done;
     }
     *out++ = ']';
     PyObject *found = Py_BuildValue(
@@ -128,7 +148,18 @@ static PyObject *scan(PyObject *module, PyObject *const *args, Py_ssize_t given)
     return found;
 }
 
+static PyObject *scan(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    (void)module;
+    return find(args, given, 0);
+}
+
+static PyObject *scan_chunks(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    (void)module;
+    return find(args, given, 1);
+}
+
 static PyMethodDef methods[] = {
+    {"scan_chunks", (PyCFunction)(void (*)(void))scan_chunks, METH_FASTCALL, NULL},
     {"scan", (PyCFunction)(void (*)(void))scan, METH_FASTCALL, NULL},
     {NULL, NULL, 0, NULL},
 };

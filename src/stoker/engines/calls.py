@@ -37,7 +37,7 @@ from stoker.engines.failures import (
     refuses_salt,
 )
 from stoker.engines.gulps import Pace
-from stoker.engines.http import Exchange, HttpResponse, ReplyTooLarge
+from stoker.engines.http import Exchange, HttpResponse, Listener, ReplyTooLarge
 from stoker.engines.listing import noting_tokens
 from stoker.engines.repairs import Repairs
 from stoker.engines.replies import ReplyReader
@@ -104,6 +104,11 @@ class Adapter(Protocol):
     def note_stream(self, regular: bool, now: float) -> None: ...
     def explain(self, error: Exception) -> str: ...
     async def has_died(self, status: int) -> bool: ...
+
+
+def _note_and_feed(note: Callable[[bytes], None], feed: Listener, data: bytes) -> bool:
+    note(data)
+    return feed(data)
 
 
 class ChatCall(asyncio.Future[Result]):
@@ -191,12 +196,13 @@ class ChatCall(asyncio.Future[Result]):
         self._sent_name = adapter.model_name
         self._salted = not completion.cache_salt or adapter.salts(self._quirks)
         feed: Callable[[bytes], bool] | None = None
-        pace = None
+        pace = note = None
         if reply:
             feed = partial(self._feed, reply) if adapter.doubts_model else reply.feed_events
             if completion.listed is not None:
-                feed = noting_tokens(feed, completion.listed)
-            pace = completion.is_watched and Pace(completion.owner, completion.is_watched)
+                feed = partial(_note_and_feed, note := noting_tokens(completion.listed), feed)
+            if completion.is_watched:
+                pace = Pace(completion.owner, completion.is_watched, reply, note)
         self._exchange = Exchange(self._on_outcome, feed, pace)
         self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)
 

@@ -23,6 +23,7 @@ from weakref import WeakKeyDictionary
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
+from stoker.engines.repeats import Repeats
 from stoker.protocol.live import TICK_S
 
 GROUPS = 6
@@ -36,28 +37,53 @@ SECURE_AFTER_S = 0.5
 """Over TLS, a reply's end waits for 30 ms on average. That is at most 6% of a reply this long."""
 GATHERED_BYTES = 48 << 10
 _READ_BYTES = 64 << 10
+_LENT_BYTES_MAX = 1 << 20
+"""After so many, the stream's own reader sees to its limits."""
+
+
+class Lender(Protocol):
+    def lend(self) -> Repeats | None: ...
+    def take_back(self, lent: Repeats) -> None: ...
 
 
 class Pace(Struct, frozen=True, gc=False):
-    """When a stream is read."""
+    """When a stream is read, and who else may read its plain events."""
 
     owner: str
     is_watched: Callable[[], bool]
+    reader: Lender | None = None
+    note: Callable[[bytes], None] | None = None
 
 
 class Stream(Protocol):
     def data_received(self, data: bytes) -> None: ...
     def break_off(self, error: OSError) -> None: ...
+    def fail(self, error: Exception) -> None: ...
     def let_read(self) -> None: ...
 
 
-_Source = tuple[int, Callable[[], bool] | None]
-"""A stream's descriptor, and whether it is watched. None: it has TLS."""
+class Source(Struct, gc=False, eq=False):
+    """A socket that is read in gulps."""
+
+    stream: Stream
+    descriptor: int
+    is_watched: Callable[[], bool] | None
+    """None: it has TLS."""
+    group: "dict[Source, None]"
+    was_watched: bool = False
+    """A stream stays watched once it is."""
+    repeats: Repeats | None = None
+    is_open: bool = True
+
+    def close(self) -> None:
+        """It must be called before the socket is closed."""
+        self.is_open = False
+        del self.group[self]
 
 
 class _Gulps:
     def __init__(self) -> None:
-        self.groups: list[dict[Stream, _Source]] = [{} for _ in range(GROUPS)]
+        self.groups: list[dict[Source, None]] = [{} for _ in range(GROUPS)]
         self.is_ticking = False
         self._tick = int(time.time() / TICK_S)
 
@@ -70,34 +96,47 @@ class _Gulps:
         asyncio.get_running_loop().call_later((self._tick - ticks) * TICK_S, self._on_tick)
 
     def _on_tick(self) -> None:
-        self._read(list(self.groups[self._tick % GROUPS].items()))
+        self._read(list(self.groups[self._tick % GROUPS]))
 
-    def _read(self, streams: list[tuple[Stream, _Source]]) -> None:
-        rounds, number = divmod(self._tick, GROUPS)
-        group, streams, rest = self.groups[number], streams[:READS_AT_ONCE], streams[READS_AT_ONCE:]
+    def _read(self, sources: list[Source]) -> None:
+        rounds, sources, rest = (
+            self._tick // GROUPS,
+            sources[:READS_AT_ONCE],
+            sources[READS_AT_ONCE:],
+        )
         if rest:
             asyncio.get_running_loop().call_soon(self._read, rest)
         elif any(self.groups):
             self.await_tick()
         else:
             self.is_ticking = False
-        for stream, (descriptor, is_watched) in streams:
-            if stream not in group:
+        for source in sources:
+            if not source.is_open:
                 continue
-            if is_watched is None:
-                stream.let_read()
-                continue
-            if not is_watched() and (rounds + descriptor) % UNWATCHED_ROUNDS:
-                continue
+            if not source.was_watched:
+                if source.is_watched is None:
+                    source.stream.let_read()
+                    continue
+                source.was_watched = source.is_watched()
+                if not source.was_watched and (rounds + source.descriptor) % UNWATCHED_ROUNDS:
+                    continue
             try:
-                data = os.read(descriptor, _READ_BYTES)
+                data = os.read(source.descriptor, _READ_BYTES)
             except BlockingIOError:
                 continue
             except OSError as error:
-                stream.break_off(error)
+                source.stream.break_off(error)
                 continue
-            if data:  # Otherwise it has ended, which the loop sees too.
-                stream.data_received(data)
+            if not data:  # It has ended, which the loop sees too.
+                continue
+            repeats = source.repeats
+            try:
+                if repeats and repeats.size < _LENT_BYTES_MAX and repeats.take(data):
+                    continue
+            except Exception as error:
+                source.stream.fail(error)
+            else:
+                source.stream.data_received(data)
 
 
 _OF_LOOP = WeakKeyDictionary[asyncio.AbstractEventLoop, _Gulps]()
@@ -109,16 +148,15 @@ def report_at(tcp: socket.socket, size: int) -> None:
         tcp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
 
 
-def begin_gulps(
-    stream: Stream, tcp: socket.socket, pace: Pace, is_secure: bool
-) -> Callable[[], object]:
-    """Returns what ends them. It must be called before the socket is closed."""
+def begin_gulps(stream: Stream, tcp: socket.socket, pace: Pace, is_secure: bool) -> Source:
     loop = asyncio.get_running_loop()
     gulps = _OF_LOOP.get(loop) or _OF_LOOP.setdefault(loop, _Gulps())
     group = gulps.groups[xxh3_64_intdigest(pace.owner.encode()) % GROUPS]
     report_at(tcp, GATHERED_BYTES)
-    group[stream] = tcp.fileno(), None if is_secure else pace.is_watched
+    group[source := Source(stream, tcp.fileno(), None if is_secure else pace.is_watched, group)] = (
+        None
+    )
     if not gulps.is_ticking:
         gulps.is_ticking = True
         gulps.await_tick()
-    return lambda: group.pop(stream, None)
+    return source

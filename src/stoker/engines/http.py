@@ -20,7 +20,14 @@ from yarl import URL
 
 from stoker import limits
 from stoker.engines.failures import BAD_REPLY, EngineError
-from stoker.engines.gulps import GATHERED_BYTES, SECURE_AFTER_S, Pace, begin_gulps, report_at
+from stoker.engines.gulps import (
+    GATHERED_BYTES,
+    SECURE_AFTER_S,
+    Pace,
+    Source,
+    begin_gulps,
+    report_at,
+)
 from stoker.net.names import HostName
 from stoker.protocol.outcomes import Retry
 
@@ -93,7 +100,8 @@ class _HttpConnection(asyncio.Protocol):
         self._inflate: Callable[[bytes, int], bytes] | None = None
         self._status = self._received = 0
         self._events = self._framed = self._complete = self._keep_alive = False
-        self._end_gulps: Callable[[], object] | None = None
+        self._source: Source | None = None
+        self._is_chunked = False
         self._gulps_from_s: float | None = None
         """Over TLS, once its reply has begun."""
         self._is_let_read = False
@@ -122,12 +130,29 @@ class _HttpConnection(asyncio.Protocol):
             self.transport.abort()
 
     def _stop_gulps(self) -> None:
-        if self._end_gulps:
-            self._end_gulps()
-            self._end_gulps = None
+        if self._source:
+            self._take_back()
+            self._source.close()
+            self._source = None
             if self._is_secure:
                 report_at(self._tcp, 1)
         self._gulps_from_s, self._is_let_read = None, False
+
+    def _lend(self, source: Source, pace: Pace) -> None:
+        if pace.reader and (repeats := pace.reader.lend()):
+            source.repeats, repeats.note = repeats, pace.note
+
+    def _take_back(self) -> None:
+        if (source := self._source) and (repeats := source.repeats):
+            assert self._exchange and self._exchange.pace and self._exchange.pace.reader
+            source.repeats = None
+            self._received += repeats.size
+            self._exchange.pace.reader.take_back(repeats)
+
+    def fail(self, error: Exception) -> None:
+        if exchange := self._exchange:
+            self.end(reusable=False)
+            exchange.done(error.with_traceback(None))
 
     def let_read(self) -> None:
         if not self._is_let_read:
@@ -188,7 +213,7 @@ class _HttpConnection(asyncio.Protocol):
         if name == b"content-type":
             self._events = value.lower().startswith(b"text/event-stream")
         elif name in (b"content-length", b"transfer-encoding"):
-            self._framed = True
+            self._framed, self._is_chunked = True, value.lower() == b"chunked"
         elif name == b"content-encoding" and value.lower() != b"identity":
             self._encoding = value.lower()
         elif name == b"server":
@@ -206,6 +231,7 @@ class _HttpConnection(asyncio.Protocol):
 
     def _feed(self, data: bytes, exchange: Exchange) -> HttpResponse | None:
         known, listener = len(self._pieces), exchange.listener
+        self._take_back()
         self._parser.feed_data(data)
         self._received += len(data)
         if self._status:
@@ -222,8 +248,15 @@ class _HttpConnection(asyncio.Protocol):
             if self._is_let_read:
                 self._is_let_read = False
                 report_at(self._tcp, GATHERED_BYTES)
-            elif not self._end_gulps and has_begun and self._exchange is exchange:
+            elif not self._source and has_begun and self._exchange is exchange:
                 self._consider_gulps(exchange.pace)
+            # The parser misses nothing if it is left out from one chunk's end to another's.
+            at_chunk_end = data.endswith(b"\n\n\r\n") and piece.endswith(b"\n\n")
+            is_plain = self._is_chunked and not (
+                self._encoding or self._is_secure or self._complete
+            )
+            if self._source and exchange.pace and at_chunk_end and is_plain:
+                self._lend(self._source, exchange.pace)
         return self._response() if self._complete else None
 
     def _consider_gulps(self, pace: Pace | None) -> None:
@@ -233,7 +266,7 @@ class _HttpConnection(asyncio.Protocol):
         else:
             may_wait = not self._keep_alive
         if pace and may_wait and not self.transport.is_closing():
-            self._end_gulps = begin_gulps(self, self._tcp, pace, self._is_secure)
+            self._source = begin_gulps(self, self._tcp, pace, self._is_secure)
 
     def _inflate_from(self, start: int, most: int) -> None:
         """Some proxies compress although they were asked not to."""

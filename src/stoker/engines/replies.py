@@ -41,10 +41,10 @@ from stoker.engines.http import ReplyTooLarge
 from stoker.engines.live import Halves, coalesce
 from stoker.engines.options import offered_tools, stops_at, wants_several
 from stoker.engines.plain import COUNT_MAX, EchoCutter, PlainEvent, last_delta, read_run
-from stoker.engines.repeats import Form
+from stoker.engines.repeats import Form, Found, Repeats
 from stoker.engines.tallies import TokenTally
 from stoker.engines.toolcalls import ToolCalls, stops_short
-from stoker.protocol.deltas import REASONING_FIELDS, Delta, Reasoning, reasoning_of
+from stoker.protocol.deltas import REASONING_FIELDS, Delta, Reasoning, ToolDelta, reasoning_of
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
 from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, fix_surrogates, text_of, token_limit
 
@@ -160,13 +160,6 @@ class ReplyReader(Struct, eq=False):
 
     def feed_events(self, piece: bytes) -> bool:
         """Returns whether the reply has begun."""
-        if self._form and not self._rest and (size := self._read_repeats(piece, self._form)):
-            if size == len(piece):
-                self._told = told = self._untold.pop()
-                if on_text := self._completion.on_text:
-                    on_text(told)
-                return True
-            piece = piece[size:]
         if not self._streamed or self._echo.is_inside:
             piece = self._echo.cut(piece)
         piece, self._rest, self._progressed = self._rest + piece, b"", False
@@ -181,6 +174,21 @@ class ReplyReader(Struct, eq=False):
         elif self._progressed and self._completion.on_progress:
             self._completion.on_progress()
         return self.begun
+
+    def lend(self) -> Repeats | None:
+        """Nothing may be fed until this is taken back."""
+        form, last, show = self._form, self._told, self._completion.on_text
+        if form is None or last is None or show is None or self._rest:
+            return None
+        if type(last) is ToolDelta:
+            assert self._calls is not None
+            last = self._calls.extend([])
+        return Repeats(form.literals, form.holes, self.tally.count, last, show)
+
+    def take_back(self, lent: Repeats) -> None:
+        if lent.found:
+            self._add_repeats(lent.texts, lent.listed, lent.found, lent.last_events())
+            self._told = self._untold.pop()
 
     def _read_events(self, events: bytes) -> None:
         """An event that repeats no form is read by itself, and may give the next one."""
@@ -202,18 +210,20 @@ class ReplyReader(Struct, eq=False):
 
     def _read_repeats(self, events: bytes, form: Form) -> int:
         """Reads those at the start that have this form, and returns their size."""
-        tally = self.tally
-        size, array, listed, token, count, total = repeats.scan(
-            events, form.literals, form.holes, tally.count
-        )
-        if not size:
+        found = repeats.scan(events, form.literals, form.holes, self.tally.count)
+        if not (size := found[0]):
             return 0
         try:
-            texts = repeats.decode_texts(array)
+            texts = repeats.decode_texts(found[1])
         except (msgspec.DecodeError, UnicodeDecodeError):
             self._formless = repeats.FORM_TRIES
             return 0
-        tally.add_run(listed, count, texts[-1])
+        self._add_repeats(texts, found[2], found, events[:size])
+        return size
+
+    def _add_repeats(self, texts: list[str], listed: int, last: Found, events: bytes) -> None:
+        token, count, total = last[3:]
+        self.tally.add_run(listed, count, texts[-1])
         if count > self._output_tokens and count:
             self._output_tokens = count
         if total > self._total_tokens:
@@ -221,9 +231,7 @@ class ReplyReader(Struct, eq=False):
         if listed:
             self.last_token = token
         self._formless = 0
-        last = self._untold[-1] if self._untold else self._told
-        self._add_run(last, texts, events[:size])
-        return size
+        self._add_run(self._untold[-1] if self._untold else self._told, texts, events)
 
     def _read_halves(self, events: bytes) -> None:
         """Events that are not one run are halved, since few of them are other than plain."""

@@ -66,34 +66,42 @@ def _split(delta: Delta, count: int) -> tuple[Delta, Delta] | None:
 
 
 class LiveText:
-    __slots__ = ("_chars_max", "_pieces", "_pieces_max", "_positions", "end")
+    __slots__ = ("_chars_max", "_indexed", "_pieces", "_room", "before", "end", "last", "start")
+    start: Position
+    """Not `START`, once the oldest text has been forgotten."""
     end: Position
+    last: Delta
+    before: Position | None
+    """Where `last` begins. Nearly every reader lacks just that piece. None: it is not known."""
 
     def __init__(self, start: Position = START, chars_max: int = TEXT_CHARS_MAX) -> None:
         self._chars_max = chars_max
         self._become(start, [])
 
     @property
-    def start(self) -> Position:
-        """Not `START`, once the oldest text has been forgotten."""
-        return self._positions[0]
+    def _positions(self) -> list[Position]:
+        """Of each piece's start, and of the end. Most texts never need them."""
+        positions = self._indexed
+        for delta in self._pieces[len(positions) - 1 :]:
+            positions.append(after(positions[-1], delta))
+        return positions
 
     def append(self, delta: Delta) -> None:
-        if (end := after(self.end, delta))[0] == self.end[0]:
+        if (end := after(before := self.end, delta))[0] == before[0]:
             return
-        self.end = end
+        self.before, self.last, self.end = before, delta, end
         self._pieces.append(delta)
-        self._positions.append(end)
+        self._room -= 1
         if end[0] > self._chars_max and end[0] - self.start[0] > self._chars_max:
             self._forget_before(end[0] - self._chars_max // 2)
-        elif len(self._pieces) > self._pieces_max:
+        elif self._room < 0:
             self._become(self.start, joined(self._pieces))
 
     def read(self, position: Position) -> tuple[Position, list[Delta]]:
         """What follows `position`, and where that begins. If the reader has no start of this text,
         or one that has been forgotten, that is all of it."""
-        if self._pieces and position == self._positions[-2]:
-            return position, self._pieces[-1:]
+        if position == self.before:
+            return position, [self.last]
         if (rest := self._rest(position)) is None:
             position, rest = self.start, self._pieces[:]
         return position, joined(rest)
@@ -147,10 +155,8 @@ class LiveText:
         self._become(after(self._positions[len(before) - 1], before[-1]), rest)
 
     def _become(self, start: Position, pieces: list[Delta]) -> None:
-        self._pieces, self._positions = pieces, [start]
-        for delta in pieces:
-            self._positions.append(after(self._positions[-1], delta))
-        self.end, self._pieces_max = self._positions[-1], len(pieces) + _PIECES_MAX
+        self.start, self.before, self._pieces, self._indexed = start, None, pieces, [start]
+        self.end, self._room = self._positions[-1] if pieces else start, _PIECES_MAX
 
 
 def _by_part(deltas: list[Delta]) -> list[Delta]:

@@ -10,6 +10,7 @@ from stoker.config import NodeConfig
 from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.direct import Called, CallFor
+from stoker.protocol.entrances import Entrance
 from stoker.protocol.files import FilesReply
 from stoker.protocol.gauge import Gauge
 from stoker.protocol.operations import (
@@ -397,6 +398,8 @@ class LiveUpdate(Struct, array_like=True, gc=False):
     cursor: str
     pieces: list[Provisional]
     chars: int
+    owner: Entrance | None = None
+    """In a poll's reply: where the viewer is welcome to get its text at first hand."""
 
 
 class Events(Struct, tag=True, tag_field="type"):

@@ -82,6 +82,9 @@ class Audience:
         return self.until_s.get(name, -inf) > now
 
 
+_NO_CALL = LiveCall("", "", "", ""), Audience("")
+
+
 class LiveTexts:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self._state = state
@@ -92,6 +95,8 @@ class LiveTexts:
         """By their sessions' uids."""
         self.stirred: dict[Audience, None] = {}
         """Those whose viewers have text to come. The shell takes them."""
+        self._under_way: dict[str, tuple[LiveCall, Audience]] = {}
+        """All the audiences' `calls`, by their steps' keys."""
         self._recovered_s = -inf
         """When it last took over a session that had just been at work."""
         self._asked_s: dict[LiveCall, float] = {}
@@ -152,6 +157,28 @@ class LiveTexts:
         if _future_of(step) not in audience.calls and (call := self._call(step)):
             self._ask(call)
 
+    def take_steady(self, pieces: list[Tokens]) -> Iterator[Tokens]:
+        """Take the pieces that only go on with their calls' texts, and yield the few others."""
+        under_way, now = self._under_way, self._state.now
+        for tokens in pieces:
+            call, audience = under_way.get(tokens.key) or _NO_CALL
+            step, text, delta, attempt = call.step, call.text, tokens.text, tokens.attempt
+            if (
+                step is None
+                or text is None
+                or delta is None
+                or delta == ""
+                or not (attempt == call.attempt == step.attempt and step.phase is SENT)
+                or text.end != (tokens.offset, tokens.digest)
+                or call in self._asked_s
+            ):
+                yield tokens
+                continue
+            step.shown_s = now
+            text.append(delta)
+            if audience not in self.stirred:
+                self._stir(audience)
+
     def on_tokens(self, step: StepState, tokens: Tokens) -> None:
         audience = self.audiences.get(step.session.uid)
         if audience is None or not (call := audience.calls.get(tokens.key.partition("/")[2])):
@@ -192,7 +219,7 @@ class LiveTexts:
         audience = self.audiences.get(session.uid)
         call = audience.calls.get(_future_of(step)) if audience else None
         if audience and call and call.step is step:
-            del audience.calls[call.future]
+            del audience.calls[call.future], self._under_way[step.key]
             self._asked_s.pop(call, None)
             call.step = None
         elif step.chat and (not step.sends or self._may_return(session)):
@@ -288,6 +315,7 @@ class LiveTexts:
         if call.future not in audience.early and not any(audience.wants(it, now) for it in names):
             return None
         call.step, audience.calls[call.future] = step, call
+        self._under_way[step.key] = call, audience
         call.attempt, call.text = audience.early.pop(call.future, (0, None))
         return call
 

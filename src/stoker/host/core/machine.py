@@ -310,7 +310,7 @@ class HostCore:
         answer_trial(self.state, self.outbox, trial)
 
     def _on_texts(self, texts: Texts) -> None:
-        for tokens in texts.pieces:
+        for tokens in self.live.take_steady(texts.pieces):
             if (step := self._dispatch.streaming(tokens)) is None:
                 self.live.on_early(tokens)
             elif (caller := step.session.caller) is None:

@@ -26,6 +26,7 @@ from stoker.host.shards.shard import Shard
 from stoker.host.storage.records import Row
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
+from stoker.protocol.entrances import entrance_of
 from stoker.protocol.live import START, TICK_S, Position
 from stoker.protocol.outcomes import OK
 
@@ -38,6 +39,8 @@ _EARLY_S = 0.001
 """A timer may ring this early, and must not then be set for the same tick."""
 VIEWERS_AT_ONCE = 64
 """Of one session, in one push. With more, each gets its text less often, in larger pieces."""
+VIEWERS_INVITED = 8
+"""A session with more leaves them spread over the hosts, which share the writing."""
 
 
 class Follower:
@@ -97,8 +100,17 @@ class Follower:
         elif recovered:
             self.catch_up(since)
         positions = self.positions
-        for call in audience.calls.values():
-            if call.text is not None and call.text.end != positions.get(call.future) and room > 0:
+        for future, call in audience.calls.items():
+            if (
+                (text := call.text) is None
+                or (had := positions.get(future)) == text.end
+                or room <= 0
+            ):
+                continue
+            if had is not None and had == text.before:
+                pieces.append(rq.Provisional.of(future, had[0], text.last, call.label, call.tool))
+                positions[future], room = text.end, room - text.end[0] + had[0]
+            else:
                 room -= self._add(call, pieces)
         base, cursor = self.cursor, self.seen
         for future, (offset, digest) in positions.items():
@@ -133,6 +145,7 @@ class LivePusher:
         self._endpoint, self._tenants, self._wall = ctx.endpoint, ctx.tenants, ctx.wall
         self._rt, self._live = runtime, runtime.live
         self._hold_lease = hold_lease
+        self._entrance = entrance_of(ctx.node, ctx.incarnation)
         self._listeners: dict[int, Callable[[rq.LiveUpdate], None]] = {}
         """Those of the viewers whose connections this host holds."""
         self._serials = count(xxh3_64_intdigest(ctx.incarnation.encode()) >> 16)
@@ -192,7 +205,9 @@ class LivePusher:
         update = follower.update(self._recover(follower))
         if held := follower.held:
             pieces, chars = held.pieces + update.pieces, held.chars + update.chars
-            return rq.LiveUpdate(held.base, update.cursor, pieces, chars)
+            update = rq.LiveUpdate(held.base, update.cursor, pieces, chars)
+        if follower.audience and sum(follower.audience.viewers.values()) <= VIEWERS_INVITED:
+            update.owner = self._entrance
         return update
 
     def _recover(self, follower: Follower) -> list[LiveCall]:
@@ -270,20 +285,22 @@ class LivePusher:
         except Unavailable:
             return
         batches = defaultdict[str, list[tuple[int, rq.LiveUpdate]]](list)
+        here, listeners, verify = self._endpoint.address, self._listeners, self._tenants.verify
         for follower, update in updates:
             try:
-                self._tenants.verify(follower.credential)
+                verify(follower.credential)
             except Unauthorized:
                 follower.held = update
                 follower.shard.notify(follower.id)
                 continue
             assert follower.place is not None
-            batches[follower.place[0]].append((follower.place[1], update))
+            address, serial = follower.place
+            if address != here:
+                batches[address].append((serial, update))
+            elif listener := listeners.get(serial):
+                listener(update)
         for address, batch in batches.items():
-            if address == self._endpoint.address:
-                self.on_pushed(rq.Pushed(batch))
-            else:
-                self._endpoint.send(address, rq.Pushed(batch))
+            self._endpoint.send(address, rq.Pushed(batch))
 
 
 def _in_us(at: float) -> int:
