@@ -14,6 +14,16 @@ export interface Status {
   /** The `seq` of each open question. */
   questions: number[];
   labels: Record<string, string>;
+  /** What it has used of each pool since it was opened. */
+  usage: Record<string, Usage>;
+}
+
+export interface Usage {
+  steps: number;
+  prompt_tokens: number;
+  cached_tokens: number;
+  output_tokens: number;
+  seconds: number;
 }
 
 /** A value that the session emitted. With a `schema`, it is a question. */

@@ -21,6 +21,7 @@ from stoker.protocol.operations import OperationReply
 from stoker.protocol.outcomes import Failure
 from stoker.protocol.outputs import NOTES_MARK, split_output
 from stoker.protocol.requests import ClusterStats, Drained, Provisional, SessionGeneration, State
+from stoker.protocol.usage import Usage
 
 _HOLE = b"\0"
 """JSON never holds this byte."""
@@ -42,7 +43,7 @@ class Status(Struct, gc=False):
     """A session. `turn_s` is the age of the turn under way, or the length of the last one.
     `notes` say what the JSON of `result` cannot, such as a time's zone. `unread` counts the
     messages that no agent has read, and `unhandled` lists up to ten failures not yet handled.
-    `questions` has the `seq` of each event that waits for an answer."""
+    `questions` has the `seq` of each event that waits for an answer. `usage` is by pool."""
 
     id: str
     tenant: str
@@ -64,6 +65,7 @@ class Status(Struct, gc=False):
     events_dropped: int = 0
     questions: tuple[int, ...] = ()
     labels: dict[str, str] = {}
+    usage: dict[str, Usage] = {}
 
     @property
     def stopped(self) -> bool:
@@ -214,7 +216,7 @@ def present_status(status: requests.SessionStatus) -> Status:
         status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
         status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
         status.error, status.generation, notes, status.unread, status.unhandled,
-        status.events_dropped, status.questions, status.labels,
+        status.events_dropped, status.questions, status.labels, status.usage,
     )  # fmt: skip
 
 

@@ -25,6 +25,7 @@ def host_stats(
         [*warnings, *context_warnings(rt.fleet.servers)],
         *loose_end_counts(rt), recent=dict(rt.counters - rt.earlier_counters[0]),
         latest_ends=_latest_ends(rt), old_versions=_old_versions(rt), gauge=rt.budget.gauge,
+        slowdowns=rt.state.slowdowns, first_tokens_s=rt.state.first_tokens_s,
     )  # fmt: skip
 
 

@@ -2,15 +2,22 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import accumulate
 
 import msgspec
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
 
 from stoker.context import NodeContext
 from stoker.observe.overview import Overview
 from stoker.observe.pauses import RECENT_S, Pauses
+from stoker.protocol.buckets import Buckets
 from stoker.protocol.operations import Used
 from stoker.protocol.requests import HostStats, Sessions
 
@@ -44,7 +51,8 @@ _USED = {
     "seconds": "Time in service",
 }
 _POOL_GAUGES = {
-    "slots": "Slots of the instances that are not lost.",
+    "slots": "Slots of the instances that are neither lost nor draining.",
+    "slots_wanted": "Slots that would serve all the pool's work at once, with what is held back.",
     "running": "Steps in service.",
     "queued": "Steps in local controllers' queues.",
 }
@@ -73,6 +81,12 @@ def _gauges(name: str, text: str, label: str, values: Mapping[str, float]) -> Me
     for key, value in values.items():
         family.add_metric([key], value)
     return family
+
+
+def _histogram(name: str, text: str, samples: Buckets) -> Metric:
+    bounds = [*map(str, samples.bounds), "+Inf"]
+    buckets = list(zip(bounds, accumulate(samples.counts), strict=True))
+    return HistogramMetricFamily(f"stoker_{name}", text, buckets, samples.total)
 
 
 class NodeMetrics:
@@ -141,6 +155,10 @@ def _of_host(stats: HostStats) -> Iterator[Metric]:
     yield _gauge("memory_inherits_bytes", text, gauge.inherits_bytes)
     yield _gauge("load", "The share of the time in which its loop has work.", gauge.load)
     yield _gauge("load_inherits", text, gauge.inherits_load)
+    text = "Turns' lengths, over what their longest chain of steps would take with no waiting."
+    yield _histogram("turn_slowdown", text, stats.slowdowns)
+    text = "From a watched turn's acceptance until its host has its first text from a model."
+    yield _histogram("first_token_seconds", text, stats.first_tokens_s)
 
 
 def render_cluster(overview: Overview) -> bytes:

@@ -13,6 +13,7 @@ from stoker.blobs.interface import MemberState
 from stoker.config import SANDBOX_POOL, NodeConfig
 from stoker.frames.messages import JournalState
 from stoker.ledger.interface import Health
+from stoker.observe.scaling import slots_wanted
 from stoker.observe.wording import counted, some_of
 from stoker.protocol.requests import LATEST_ENDS, CellStats, ClusterStats, InstanceStats
 from stoker.protocol.signals import Load
@@ -49,11 +50,12 @@ class InstanceView(LoadView):
 
 
 class PoolView(LoadView):
-    """Sums and means over the instances that are not lost."""
+    """Sums and means over the instances that are not lost. `slots` leaves out draining ones too."""
 
     name: str
     serves_models: bool
     instances: list[InstanceView]
+    slots_wanted: float = 0.0
 
 
 class HostView(Struct):
@@ -241,7 +243,10 @@ def summarise(
             totals["short_steps"],
             totals["short_steps_late"],
         ),
-        pools=[_pool(name, instances) for name, instances in sorted(by_pool.items())],
+        pools=[
+            _pool(name, instances, slots_wanted(name, instances, stats.hosts, cells))
+            for name, instances in sorted(by_pool.items())
+        ],
         hosts=_hosts(stats),
         ledgers=[_ledger(health, blobs, frames) for health in ledgers],
         warnings=[],
@@ -298,7 +303,7 @@ def _instance(stats: InstanceStats, median_pace: float) -> InstanceView:
     )
 
 
-def _pool(name: str, members: list[InstanceStats]) -> PoolView:
+def _pool(name: str, members: list[InstanceStats], wanted: float) -> PoolView:
     pace = median([each.load.pace for each in members if each.load and each.load.pace] or [1.0])
     instances = [_instance(each, pace) for each in members]
     live = [each for each in instances if each.state != "lost"]
@@ -306,7 +311,8 @@ def _pool(name: str, members: list[InstanceStats]) -> PoolView:
     return PoolView(
         name=name,
         serves_models=name != SANDBOX_POOL,
-        slots=sum(each.slots for each in live),
+        slots=sum(each.slots for each in live if each.state == "up"),
+        slots_wanted=wanted,
         running=sum(each.running for each in live),
         queued=sum(each.queued for each in live),
         cache_fill=fmean([each.cache_fill for each in live] or [0]),

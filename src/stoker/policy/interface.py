@@ -58,6 +58,10 @@ class TurnInfo:
     """For a request to the gateway: the replies that its chat has had since the user last spoke."""
     unsent: int = 0
     """The calls of its fan-outs that are not yet steps, since only so many go at once."""
+    slowdown: float = 0.0
+    """A policy that reckons turns' floors sets this in `turn_ended`, and the host exports it."""
+    shown: bool = False
+    """The time to its first token has been counted, or is not to be."""
 
 
 @dataclass(slots=True, eq=False)

@@ -7,6 +7,7 @@ from typing import Any, Literal, Protocol
 from msgspec import Struct, field
 
 from stoker.config import NodeConfig
+from stoker.protocol.buckets import Buckets
 from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.direct import Called, CallFor
@@ -26,6 +27,7 @@ from stoker.protocol.operations import (
 from stoker.protocol.outcomes import Failure, OutcomeStatus, Timing
 from stoker.protocol.signals import Directive, Load, Summary
 from stoker.protocol.steps import Wire
+from stoker.protocol.usage import Usage
 
 State = Literal["working", "waiting", "parked", "done", "failed", "cancelled", "closed"]
 """`waiting`: for a message or a timer. `parked`: its code cannot replay its journal."""
@@ -335,6 +337,7 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     questions: tuple[int, ...] = ()
     """The numbers of the events that are open questions."""
     labels: dict[str, str] = {}
+    usage: dict[str, Usage] = {}
 
 
 class SessionGeneration(Struct, tag="Generation", tag_field="type"):
@@ -505,6 +508,8 @@ class HostStats(Struct):
     """For each version in the app's `previous`: how many of its sessions are in the middle of a run
     on it, and how many have only waited since a restart."""
     gauge: Gauge = Gauge()
+    slowdowns: Buckets = field(default_factory=Buckets)
+    first_tokens_s: Buckets = field(default_factory=Buckets)
 
 
 class InstanceStats(Struct):

@@ -231,6 +231,8 @@ class Demand(Struct):
     """Recent chats that changed server, and those whose context the new one had."""
     paused_k: float = 0.0
     """The contexts of its paused agents."""
+    refused: int = 0
+    """The sessions that would use it, and that have been refused and are expected back."""
 
 
 class Allowance(Struct, array_like=True, frozen=True):

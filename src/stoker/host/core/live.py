@@ -31,6 +31,8 @@ FEW_STEPS = 500
 """So does any host that has at most this many steps under way, since it has CPU to spare. That
 leaves out only large fleets that nobody watches. See journal/cheap-tokens.md."""
 ASK_AGAIN_S = 0.2
+LATE_VIEWER_S = 1.0
+"""A viewer who comes this far into a turn would make its first token seem slow."""
 _STIRRED = TextStirred()
 
 
@@ -130,6 +132,8 @@ class LiveTexts:
         return self._viewed_at
 
     def follow_steps(self, session: SessionState) -> None:
+        if (turn := session.turn) and self._state.now > turn.began_s + LATE_VIEWER_S:
+            turn.shown = True
         for step in _steps_of(session):
             if step.phase is SENT:
                 self.follow(step)
@@ -195,6 +199,7 @@ class LiveTexts:
             call.text = LiveText(position)
             call.text.append(delta or "")
             call.attempt = tokens.attempt
+            self._time_first_token(step)
         if self._asked_s:
             self._asked_s.pop(call, None)
         self._stir(audience)
@@ -289,6 +294,11 @@ class LiveTexts:
                 self._keep(audience, None)
 
     # The books
+
+    def _time_first_token(self, step: StepState) -> None:
+        if step.chat and (turn := step.session.turn) and not (turn.shown or turn.recovered):
+            turn.shown = True
+            self._state.first_tokens_s.add(self._state.now - turn.began_s)
 
     def _may_return(self, session: SessionState) -> bool:
         """Whether it may have a viewer who is reconnecting."""

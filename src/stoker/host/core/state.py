@@ -37,6 +37,7 @@ from stoker.host.storage.records import (
 from stoker.host.storage.stored import Stored
 from stoker.limits import GATEWAY_REPLY_BYTES_MAX, MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
+from stoker.protocol.buckets import FIRST_TOKENS_S, SLOWDOWNS, Buckets
 from stoker.protocol.direct import Listener
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Span, State
@@ -593,6 +594,9 @@ class HostState:
     take_home: Callable[[StepState], None] = lambda _: None
     give_home: Callable[[StepState], None] = lambda _: None
     """These let a gateway session's calls share their servers with requests outside it."""
+    slowdowns: Buckets = field(default_factory=lambda: Buckets(SLOWDOWNS))
+    first_tokens_s: Buckets = field(default_factory=lambda: Buckets(FIRST_TOKENS_S))
+    """Both are of its turns, for the metrics."""
     lineage: str = ""
     """Set once, before any shard is taken."""
     ever_private: frozenset[str] = frozenset()

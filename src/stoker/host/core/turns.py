@@ -49,6 +49,8 @@ class Turns:
             self.leave(agent, finished)
         state.policy.turn_ended(turn, finished, state.now)
         state.counters["turns"] += finished
+        if turn.slowdown:
+            state.slowdowns.add(turn.slowdown)
         del state.working[session.uid]
         session.turn, session.quiet_since = None, session.history.updated_at
         quiet_s = session.wall(state.now, state.wall) - session.quiet_since

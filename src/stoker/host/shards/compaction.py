@@ -60,6 +60,7 @@ from stoker.ledger.interface import Items, Put, Range, Write
 from stoker.limits import MIB
 from stoker.protocol import stored
 from stoker.protocol.outcomes import Entry
+from stoker.protocol.usage import pack_usage
 from stoker.workflow.calls import CallKind
 
 OVERDUE_BYTES_MIN = 8 * MIB
@@ -399,7 +400,7 @@ class Compactor:
         )  # fmt: skip
         row.files, row.binding, row.warm_until = files, history.binding, warm_until(history)
         row.labels, row.keep = opened.labels or None, opened.keep
-        row.names = names_for_row(files, history)
+        row.names, row.usage = names_for_row(files, history), pack_usage(history.usage)
         writes: list[Write] = []
         key = chunk_key(number, session.id, seq, 0)
         if old is not None and chunk.whole:

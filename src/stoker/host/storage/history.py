@@ -49,6 +49,7 @@ from stoker.host.storage.records import (
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Holds, OutcomeStatus, Saved, manifest_in
 from stoker.protocol.outputs import ENVELOPE_OPENING
+from stoker.protocol.usage import UNUSED, Usage
 from stoker.workflow.calls import Call, RunStart
 from stoker.workflow.decisions import add_decision
 
@@ -267,6 +268,8 @@ class History(Struct):
     """By agent and index, for the rewinds that have no outcome yet."""
     file_requests: list[int] = []
     """The `Kept.request` of each of clients' latest changes."""
+    usage: dict[str, Usage] = {}
+    """By pool, over all its runs."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -701,6 +704,8 @@ class History(Struct):
                 self.size += RECORD_BYTES * (cancel_id(entry.fingerprint) not in self.message_ids)
                 self.message_ids[cancel_id(entry.fingerprint)] = None
             self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result
+        elif pool := entry.pool:
+            self.usage[pool] = self.usage.get(pool, UNUSED).plus(entry.timing)
         return entry
 
     def _forget(self, agent: str) -> list[Entry]:

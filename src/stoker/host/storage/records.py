@@ -474,6 +474,8 @@ class Row(Struct, array_like=True, gc=False):
     names: dict[str, tuple[int, float]] | None = None
     """For each name that a client can read files under: the place of its manifest in `files`, and
     when that was set. So a read needs no history."""
+    usage: bytes = b""
+    """`History.usage`, as `pack_usage` writes it."""
 
     def blob_names(self) -> list[str]:
         segments = self.segment_blobs() if self.old_events or self.old_traces else ()

@@ -124,6 +124,9 @@ class AdmissionPolicy:
     def waiting(self) -> int:
         return sum(len(entrance.tickets) for entrance in self._entrances.values())
 
+    def waiting_for(self, pool: str) -> int:
+        return sum(len(it.tickets) for (pools, _), it in self._entrances.items() if pool in pools)
+
     def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
         """0, or the seconds after which to try again."""
         pools, entrance = self._find(tenant, root)

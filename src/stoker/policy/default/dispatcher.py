@@ -102,6 +102,8 @@ class HostDispatcher(StickyDispatcher):
             self._admission.waiting,
             share=self._share, pools={pool: limiter.demand(pool, now) for pool in limiter.pools},
         )  # fmt: skip
+        for pool, demand in summary.pools.items():
+            demand.refused = self._admission.waiting_for(pool)
         for pool, store in self._placement.stores.items():
             use, goal, demand = limiter.pools[pool], self._goals[pool], summary.pools[pool]
             demand.moves, demand.found = store.moves, store.found
@@ -147,7 +149,8 @@ class HostDispatcher(StickyDispatcher):
             progress.tally.tools_s += progress.tools_s
             self._limiter.close(progress, now)
             for pool in progress.used if progress.floor_s else ():
-                self._goals[pool].add((now - progress.began_s) / progress.floor_s)
+                turn.slowdown = (now - progress.began_s) / progress.floor_s
+                self._goals[pool].add(turn.slowdown)
 
     def agent_began(self, agent: AgentInfo, now: float) -> None:
         parent: AgentProgress | None = agent.parent.notes if agent.parent else None
