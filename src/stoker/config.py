@@ -108,6 +108,8 @@ class TlsConfig(_Table, kw_only=True):
     ca: str
     cert: str
     key: str
+    names: tuple[str, ...] = ()
+    """What clients call the hosts, such as a load balancer's name. `stoker certs` adds these."""
 
 
 class TenantConfig(_Table, kw_only=True):

@@ -54,6 +54,8 @@ class NodeContext:
     """The folders that its workers must not read."""
     pending_mounts: Callable[[], Future[None] | None] | None = None
     """With `hidden`: what a call must wait for, if its worker lacks one of the node's mounts."""
+    joined: bool = False
+    """The cluster's file does not list it, so it leaves the cluster when it stops."""
     founders: int = 1
     """How many cells the cluster began with. 0 if this node's was not one of them."""
     other_hosts: Mapping[int, Sequence[str]] = field(default_factory=dict)

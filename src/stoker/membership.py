@@ -9,7 +9,7 @@ from typing import ClassVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from stoker.config import Role
+from stoker.config import NodeConfig, Role
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Guard, Items, Ledger, LedgerUnavailable, Put, Range, Write
 from stoker.ledger.replica import Replica
@@ -53,6 +53,8 @@ class EnrolledNode(Struct, frozen=True):
     stopping: bool = False
     """It drains, because it has been asked to stop. Unlike an operator's drain, that ends with
     this incarnation, so calls that only this node could serve wait for it to come back."""
+    joined: bool = False
+    """No file lists it, so its entry is removed once it has stopped."""
 
 
 def _current(
@@ -73,6 +75,10 @@ def _current(
             instances.update(each.name for each in own)
             members[entry.name] = replace(entry, instances=own)
     return dict(sorted(members.items()))
+
+
+def _keys_of(name: str) -> list[Range]:
+    return [Range.key(prefix + name.encode()) for prefix in (MEMBERS, DRAINING)]
 
 
 class Membership:
@@ -129,6 +135,14 @@ class Membership:
         """The names of all that takes no new work: what is `draining`, and nodes that stop."""
         return self.draining.union(name for name, it in self.members.items() if it.stopping)
 
+    def with_joined_hosts(self, listed: Iterable[NodeConfig], cell: int) -> list[NodeConfig]:
+        """Add to a file's nodes the hosts that have joined, and that are not leaving."""
+        nodes, leaving = {it.name: it for it in listed}, self.leaving
+        for name, it in self.members.items():
+            if it.joined and it.role == "host" and name not in leaving:
+                nodes[name] = NodeConfig(name=name, role="host", cell=cell, address=it.address)
+        return list(nodes.values())
+
     def enrol_soon(self) -> None:
         """What `keep` describes has changed."""
         self._outdated.set()
@@ -166,8 +180,7 @@ class Membership:
 
     async def forget(self, name: str) -> None:
         """Remove a node's entry and its drain. If it runs again, it enrols again."""
-        entry, drain = (Range.key(prefix + name.encode()) for prefix in (MEMBERS, DRAINING))
-        while not await self._change([Guard(VERSION, self.version)], entry, drain):
+        while not await self._change([Guard(VERSION, self.version)], *_keys_of(name)):
             await self.refresh()
         await self.refresh()
 
@@ -175,6 +188,22 @@ class Membership:
         """Remove a drained node's entry, unless anything has changed. If it runs again, it enrols
         again, and is still drained."""
         await self._change([Guard(VERSION, self.version)], Range.key(MEMBERS + name.encode()))
+
+    @property
+    def superseded(self) -> list[EnrolledNode]:
+        """The entries whose addresses later nodes have taken."""
+        return [it for name, it in self._entries.items() if name not in self.members]
+
+    async def dismiss(self, name: str) -> None:
+        """Remove a node's entry and its drain, unless anything has changed."""
+        await self._change([Guard(VERSION, self.version)], *_keys_of(name))
+
+    async def presume_stopping(self, member: EnrolledNode) -> None:
+        """Unless anything has changed. If it still runs, it puts its entry right."""
+        entry = stored.encode(replace(member, stopping=True))
+        await self._change(
+            [Guard(VERSION, self.version)], Put(MEMBERS + member.name.encode(), entry)
+        )
 
     def settings_guard(self) -> Guard:
         """It holds for as long as no setting differs from this copy's."""

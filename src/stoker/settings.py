@@ -28,6 +28,9 @@ cells copy a host's revocations before they copy its word that it has made them.
 HOLD, RESTORE_TOKEN, WITNESS = (f"{TENANT}{RESTORE}/{it}" for it in ("hold", "token", "witness:"))
 """These hold a `TokenHold`, a `RestoreToken`, and for each host that has started since, its
 `Witness`."""
+JOINED_HOSTS = f"{TENANT}{RESTORE}/joined"
+"""It is set once a host has joined that no file lists. Such a host may have been the only one to
+see a revocation, and may be gone with its disk, so from then on no hold ends by itself."""
 ENABLED = "enabled"
 """A tenant's field, which names the one token of its own that a hold does not cover."""
 REMOVED_PRIVATE = "private/"
@@ -223,6 +226,10 @@ class Tenants(dict[str, TenantConfig]):
     def _read(self, key: str, kind: type[T]) -> T | None:
         entry = self._entries.get(key.removeprefix(TENANT))
         return stored.decode(entry.value, kind) if entry else None
+
+    @property
+    def has_had_joined_hosts(self) -> bool:
+        return JOINED_HOSTS.removeprefix(TENANT) in self._entries
 
     def _unproved_hold(self) -> TokenHold | None:
         if (hold := self._read(HOLD, TokenHold)) is None:

@@ -14,7 +14,7 @@ from stoker.client import AsyncClient
 from stoker.cluster import admin
 from stoker.cluster.configuration.layout import free_port
 from stoker.cluster.data import backup, notes
-from stoker.cluster.data.joining import start_afresh
+from stoker.cluster.data.joining import join, start_afresh
 from stoker.cluster.data.rights import recall_rights
 from stoker.cluster.nodes.node import run_nodes
 from stoker.config import ClusterConfig, NodeConfig, TenantConfig
@@ -149,6 +149,22 @@ async def test_only_every_host_s_note_proves_that_a_token_was_not_revoked(tmp_pa
     assert not (await restored(replace(config, nodes=config.nodes[:1]))).by_digest
     after = await restored(config, ["host", "other"])
     assert (after.hold, after.by_digest) == (None, {})
+
+
+@pytest.mark.parametrize("joined_before_the_backup", [False, True])
+async def test_notes_prove_nothing_once_a_host_has_joined(tmp_path, joined_before_the_backup):
+    """It may have been alone in seeing a revocation."""
+    config, ledger = await backed_up(tmp_path)
+    await run_host(config, ledger)
+    assert (await restored(config)).by_digest == {OLD: "acme"}
+    pod = NodeConfig(name="pod", role="host", address=f"127.0.0.1:{free_port()}")
+    its_config = replace(config, nodes=[*config.nodes, pod], allow_open=True)
+    await join(its_config, [pod], [ledger], {}, is_newcomer=True)
+    if joined_before_the_backup:
+        await backup.back_up([ledger], 1, tmp_path / "saved")
+    else:
+        await run_host(config, ledger)
+    assert not (await restored(config)).by_digest
 
 
 async def test_a_note_that_could_not_be_saved_proves_nothing(tmp_path, monkeypatch):

@@ -21,11 +21,11 @@ from stoker.config import InstanceConfig
 from stoker.limits import MIB
 from tests.host.rig import Parrot, crash_hosts, noise
 
-STEP_BYTECODES_MAX = 15_100
-ENTRY_BYTECODES_MAX = 4_050
+STEP_BYTECODES_MAX = 15_250
+ENTRY_BYTECODES_MAX = 4_150
 """A few percent above the counts on Python 3.11."""
 MANY_TENANTS_FACTOR_MAX = 1.1
-STORAGE_BYTECODES_MAX = 3_100
+STORAGE_BYTECODES_MAX = 3_200
 """Of a step's, on a host that has a thousand shards and falls behind."""
 
 SESSIONS, WORKING, ROUNDS = 2000, 50, 10

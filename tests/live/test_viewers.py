@@ -325,3 +325,16 @@ async def test_a_stop_keeps_the_text_though_its_host_dies_as_it_cancels(c):
     c.kill("host-0")
     await viewer.task
     assert viewer.event.value[0]
+
+
+@simulated(hosts=3)
+async def test_a_host_times_each_turn_s_first_token_unless_its_viewer_came_late(c):
+    _, viewer = await watched(c, [[20, 20], [20]])
+    await viewer.has_every_word_once()
+    session = await c.user.open("team", {"counts": [[200]]}, id=id_on(c, "host-1"), stream=True)
+    await session.send(True)
+    await asyncio.sleep(live.LINGER_S + 2)
+    await Viewer(session).has_every_word_once()
+    first = c.hosts["host-0"].stats().first_tokens_s
+    assert sum(first.counts) == 1 and WORD_S < first.total < 0.25
+    assert c.hosts["host-1"].stats().first_tokens_s.total < 0.25

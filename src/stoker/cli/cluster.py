@@ -148,14 +148,38 @@ def dev(**options: Any) -> None:
 @config_argument
 @click.argument("name")
 @click.option("--embedded", is_flag=True, hidden=True)
-def node(config: Path, name: str, embedded: bool) -> None:
-    """Run the node or ledger member NAME of a cluster."""
+@click.option(
+    "--join",
+    "kind",
+    type=click.Choice(["host", "sandbox", "models"]),
+    help="Add a node that CONFIG does not list. It leaves the cluster when it stops.",
+)
+@_option("--address", "", "Where other nodes reach it.", metavar="HOST:PORT")
+@_option("--http", "", "For its probes and metrics, and a host's clients.", metavar="HOST:PORT")
+@_option("--cell", None, "The cell that it joins, if there are several.", type=click.IntRange(0))
+@_option("--slots", 32, "Calls that a sandbox runs at once.", type=click.IntRange(1))
+@_option("--memory-bytes", 0, "A host's budget.", type=click.IntRange(0, 2**53))
+def node(config: Path, name: str, embedded: bool, **joining: Any) -> None:
+    """Run the node or ledger member NAME of a cluster.
+
+    With --join and --address, NAME is new, and the other options describe it. A `models` node feeds
+    the servers of `stoker server add`.
+    """
     from stoker.cluster.nodes import runtime
 
+    kind, source = joining["kind"], click.get_current_context().get_parameter_source
+    only_for = {"slots": "sandbox", "memory_bytes": "host"}
+    for key in (key for key in joining if source(key) is not ParameterSource.DEFAULT):
+        if not kind or only_for.get(key, kind) != kind:
+            needed = f"--join {only_for.get(key, '')}".strip()
+            raise click.UsageError(f"--{key.replace('_', '-')} goes only with {needed}.")
+    if kind and not joining["address"]:
+        raise click.UsageError("--join needs --address, at which the other nodes reach this one.")
     runtime.settle_interpreter()
+    from stoker.cluster.configuration.newcomer import Newcomer
     from stoker.cluster.nodes.launch import run_named
 
-    run_named(config, name, embedded)
+    run_named(config, name, embedded, Newcomer(**joining) if kind else None)
 
 
 @click.command()

@@ -29,7 +29,7 @@ def find_member(config: ClusterConfig, name: str) -> tuple[LedgerConfig, LedgerM
         nodes = ", ".join(node.name for node in config.nodes[:20])
         raise ConfigError(
             f"{name!r} is not one of the ledger's members ({', '.join(members)}). "
-            f"The other nodes are {nodes}"
+            f"The other nodes are {nodes}. To add a node that the file lacks, give --join"
         )
     return members[name]
 

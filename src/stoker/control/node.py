@@ -235,7 +235,7 @@ class InstanceNode:
         code = "" if self._sandboxes is None else self._sandboxes.code
         return EnrolledNode(
             ctx.node.name, "instances", *place, instances, versions,
-            added=added, grace_s=grace_s, code=code, stopping=self._stopping,
+            added=added, grace_s=grace_s, code=code, stopping=self._stopping, joined=ctx.joined,
         )  # fmt: skip
 
     def _on_membership(self) -> None:

@@ -18,7 +18,7 @@ from stoker.host.cluster.partings import Partings
 from stoker.host.cluster.peers import Peers
 from stoker.host.cluster.presence import Presence
 from stoker.host.cluster.standing import objection_to
-from stoker.host.cluster.stopping import Stopping
+from stoker.host.cluster.stopping import LEDGER_PATIENCE_S, Stopping
 from stoker.host.core import events
 from stoker.host.execution.forker import AgentForker
 from stoker.host.execution.outline import Outline
@@ -59,6 +59,7 @@ from stoker.protocol.operations import CatchUp, Operation
 from stoker.protocol.signals import Summary
 from stoker.protocol.standby import Copied, Copying
 from stoker.settings import REMOVED_PRIVATE
+from stoker.system.stopping import STOP_S, wait_while
 
 TICK_MAX_S = 0.1
 _FROM_CONTROLLERS = frozenset(
@@ -194,7 +195,7 @@ class Host:
     def _chores(self) -> dict[str, Callable[[], Awaitable[None]]]:
         plan, monitor = partial(plan_in, self._membership.settings), self._peers.monitor
         return {
-            "retiring drained nodes": partial(self._presence.retire_drained, monitor),
+            "retiring nodes": partial(self._presence.retire_silent, monitor),
             "feeding standbys": self._feeder.run,
             "standing by": self._follower.run,
             "keeping to its budget": partial(
@@ -213,7 +214,13 @@ class Host:
 
     async def drain(self) -> None:
         """While `run` goes on: hand the shards over, and finish the gateway's requests."""
+        ends_s = self._rt.now() + STOP_S
         await self._stopping.drain(self._router.own_work)
+        if self._ctx.joined:  # Its entry must say that it has not been lost.
+            membership, name = self._membership, self._ctx.node.name
+            membership.enrol_soon()
+            until_s = min(self._rt.now() + LEDGER_PATIENCE_S, ends_s)
+            await wait_while(lambda: name not in membership.leaving, until_s)
 
     async def close(self) -> None:
         """After `run` has ended, and while the ledger is still open."""
@@ -375,8 +382,9 @@ class Host:
     def _member(self) -> EnrolledNode:
         ctx, versions = self._ctx, tuple(self._program.versions())
         return EnrolledNode(
-            ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation, (), versions
-        )
+            ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation, (), versions,
+            stopping=ctx.joined and self._stopping.has_begun, joined=ctx.joined,
+        )  # fmt: skip
 
     async def _prepare(self) -> None:
         """Learn the membership, and the key that signs tickets, before taking any shard."""
@@ -409,6 +417,9 @@ class Host:
             for manager in self._owned_shards.managers.values() if membership.leaving else ():
                 manager.review_warm_soon()
             self._presence.on_membership()
+            nodes = membership.with_joined_hosts(self._ctx.cluster.nodes, self._ctx.node.cell)
+            self._exporter.hosts = hosts = sum(node.role == "host" for node in nodes)
+            self._space.count_hosts(hosts)
             self._partings.on_membership()
             self.cells.stir()
             self._operations.on_membership()

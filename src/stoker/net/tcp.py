@@ -21,7 +21,7 @@ from stoker.net.frames import PING, Outbox, encode
 from stoker.net.interface import Receiver
 from stoker.net.link import GREETING_S, Link
 from stoker.net.route import Dialer
-from stoker.net.tls import client_context, server_context
+from stoker.net.tls import node_context, server_context
 from stoker.protocol.messages import Message
 
 OUTBOX_BYTES_MAX = 2 * FRAME_BYTES_MAX
@@ -92,7 +92,7 @@ class TcpEndpoint:
         self._foreign_expiry: asyncio.TimerHandle | None = None
         self.counters: Counter[str] = Counter()
         self._server_tls = server_context(tls) if tls else None
-        self._client_tls = client_context(tls) if tls else None
+        self._client_tls = node_context(tls) if tls else None
         self._receiver: Receiver | None = None
         self._server: asyncio.Server | None = None
         self._peers: dict[str, _Peer] = {}

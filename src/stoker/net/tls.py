@@ -15,6 +15,14 @@ def client_context(tls: TlsConfig) -> ssl.SSLContext:
     return _context(ssl.PROTOCOL_TLS_CLIENT, tls)
 
 
+def node_context(tls: TlsConfig) -> ssl.SSLContext:
+    """For dialling another node, which may have joined at an address that no certificate names.
+    Every holder of a certificate has the same rights, so a name would prove nothing more."""
+    context = client_context(tls)
+    context.check_hostname = False
+    return context
+
+
 def _context(side: int, tls: TlsConfig) -> ssl.SSLContext:
     context = ssl.SSLContext(side)
     context.minimum_version = ssl.TLSVersion.TLSv1_3

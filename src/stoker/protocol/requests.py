@@ -527,7 +527,7 @@ class CellStats(Struct):
     global_controller: str | None = None
     directive: Directive | None = None
     nodes: list[NodeConfig] = []
-    """The nodes that the cell's file names."""
+    """The nodes that the cell's file names, and the hosts that have joined it."""
     ledger: bytes = b""
     """If asked for: its `Health` and its members' states of blobs and frames, as MessagePack."""
 

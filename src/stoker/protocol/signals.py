@@ -232,7 +232,7 @@ class Demand(Struct):
     paused_k: float = 0.0
     """The contexts of its paused agents."""
     refused: int = 0
-    """The sessions that would use it, and that have been refused and are expected back."""
+    """The sessions that would use it, and that wait to be admitted or are expected back."""
 
 
 class Allowance(Struct, array_like=True, frozen=True):

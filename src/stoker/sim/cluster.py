@@ -155,11 +155,19 @@ class SimCluster:
         if name in self.running or self._stopped:
             return
         (config,) = (node for node in self.config.nodes if node.name == name)
+        self._launch(config, self.config)
+
+    def join(self, node: NodeConfig) -> None:
+        """Start a node that `config` does not list."""
+        self._launch(node, replace(self.config, nodes=[*self.config.nodes, node]), joined=True)
+
+    def _launch(self, config: NodeConfig, cluster: ClusterConfig, joined: bool = False) -> None:
+        name = config.name
         incarnation = f"{self._rng.getrandbits(48):012x}"
         process = Process(f"{name}/{incarnation}")
         skew_s = self.weather.skew_s and self._rng.uniform(-1, 1) * self.weather.skew_s
         ctx = NodeContext(
-            self.config.of_cell(config.cell) if len(self.ledgers) > 1 else self.config,
+            cluster.of_cell(config.cell) if len(self.ledgers) > 1 else cluster,
             config,
             incarnation,
             SimEndpoint(self.network, name, config.address, process),
@@ -167,6 +175,7 @@ class SimCluster:
             self._policy,
             self._fork(),
             self._loop.clock_from(EPOCH + skew_s),
+            joined=joined,
             founders=self._founders * (config.cell < self._founders),
             other_hosts=self.config.hosts_beyond(config.cell),
             open_ledger=lambda other: LedgerClient(self.ledgers[other.cell], name, process),

@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from stoker.cluster.configuration.tomlfile import convert, naming, read_toml
 from stoker.cluster.configuration.validation import validate
-from stoker.config import ClusterConfig, TlsConfig
+from stoker.config import ClusterConfig
 
 _REWRITTEN = (
     b"# `stoker up` and `dev` write this again at each start. They keep settings, not comments.\n"
@@ -34,9 +34,9 @@ def parse_config(path: Path) -> ClusterConfig:
     folder = path.resolve().parent
     config.data = _beside(folder, config.data)
     config.app = absolute_app(config.app, folder)
-    if config.tls:
-        ca, cert, key = (_beside(folder, file) for file in astuple(config.tls))
-        config.tls = TlsConfig(ca=ca, cert=cert, key=key)
+    if tls := config.tls:
+        ca, cert, key = (_beside(folder, file) for file in (tls.ca, tls.cert, tls.key))
+        config.tls = replace(tls, ca=ca, cert=cert, key=key)
     return config
 
 

@@ -55,7 +55,7 @@ def issue_certificates(tls: TlsConfig, hosts: Iterable[str]) -> None:
     """
     authority, authority_key = _authority(tls)
     key = ec.generate_private_key(ec.SECP256R1())
-    names = dict.fromkeys([*hosts, "localhost", "127.0.0.1", "::1"])
+    names = dict.fromkeys([*hosts, *tls.names, "localhost", "127.0.0.1", "::1"])
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     signer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
     certificate = (
@@ -96,6 +96,8 @@ def _alternative_name(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ip_address(host))
     except ValueError:
+        if not host.isascii():
+            raise ConfigError(f"write the name {host} in its ASCII form, with xn--") from None
         return x509.DNSName(host)
 
 

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from stoker.config import (
     SANDBOX_POOL,
     ClusterConfig,
@@ -23,6 +25,7 @@ QUOTA_BYTES_MIN = 16 << 20
 QUOTA_BYTES_MAX = 16 << 40
 """etcd maps the whole quota into its address space, and does not start if that fails."""
 _NAME = re.compile(r"[A-Za-z0-9][\w.-]{0,62}", re.ASCII)
+_CERTIFIED = re.compile(r"(\*\.)?[\w.-]+|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*", re.ASCII)
 _WILDCARDS = ("0.0.0.0", "::")
 
 
@@ -43,17 +46,38 @@ def validate(config: ClusterConfig, embedded: bool = False) -> None:
     _check_ledgers(config)
     _check_nodes(config.nodes)
     _check_cells(config)
-    members = [member.name for ledger in config.ledgers for member in ledger.members]
-    instances = config.instances
-    names = [*members, *(node.name for node in config.nodes), *(each.name for each in instances)]
-    for name in names:
-        _require(
-            _NAME.fullmatch(name),
-            f"the name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores",
-        )
-    _check_unique(names, "the name")
+    for name in _names(config):
+        _check_name(name)
+    _check_unique(_names(config), "the name")
     _check_unique(_sockets(config), "the address")
     _check_security(config)
+
+
+def check_newcomer(config: ClusterConfig, node: NodeConfig) -> None:
+    """The same, for a node that joins the cluster of a valid file."""
+    _check_name(node.name)
+    _require(
+        node.name not in _names(config),
+        f"the file already has a {node.name}. Choose another name, or leave out --join to run it",
+    )
+    _require(node.cell in config.cells, f"no [[ledgers]] table has `cell = {node.cell}`")
+    _require(node.role != "host" or node.http, f"{node.name} is a host, so it needs --http")
+    for instance in node.instances:
+        check_instance(instance)
+    _check_unique(_sockets(grown := replace(config, nodes=[*config.nodes, node])), "the address")
+    _check_security(grown)
+
+
+def _names(config: ClusterConfig) -> list[str]:
+    members = [member for ledger in config.ledgers for member in ledger.members]
+    return [it.name for group in (members, config.nodes, config.instances) for it in group]
+
+
+def _check_name(name: str) -> None:
+    _require(
+        _NAME.fullmatch(name),
+        f"the name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores",
+    )
 
 
 def listeners(config: ClusterConfig) -> Iterator[Listener]:
@@ -203,6 +227,9 @@ def _check_node(node: NodeConfig) -> None:
 
 
 def _check_security(config: ClusterConfig) -> None:
+    for name in config.tls.names if config.tls else ():
+        looks = "is a host name, a wildcard such as *.example.com, or an IP address, with no port"
+        _require(_CERTIFIED.fullmatch(name), f"each of the [tls] table's `names` {looks}")
     for name in config.tenants:  # A slash ends a tenant's name in the ledger's keys.
         _require(name and "/" not in name, f"the tenant's name {name!r} is empty or has a slash")
         _require(

@@ -30,6 +30,7 @@ from stoker.membership import DRAINING, TICKET_KEY, EnrolledNode, Membership
 from stoker.net.ports import check_free
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol import stored
+from stoker.settings import JOINED_HOSTS
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ async def join(
     nodes: Sequence[NodeConfig],
     ledgers: Sequence[Ledger],
     warnings: dict[str, str],
+    is_newcomer: bool = False,
 ) -> Joined:
     """Wait for the ledger of the nodes' cell. The others are needed only at its first start.
     Raises `ConfigError` if the nodes or a ledger belong to another cluster. Later trouble of that
@@ -71,11 +73,15 @@ async def join(
     if isinstance(ledger, EtcdLedger):
         ledger.insist_on(stamp, partial(_note_verdict, warnings))
     for node in nodes:
+        if is_newcomer:
+            _refuse_a_taken_name(node.name, membership)
         await _refuse_a_twin(config, node, identity, membership.members)
     if len(ledgers) > 1:
         await until_answered(partial(_part_from_the_others, config, by_cell, cell, membership))
     serves_clients = any(node.role == "host" for node in nodes)
     await until_answered(partial(record_served_with, ledger, config, serves_clients))
+    if serves_clients and is_newcomer and JOINED_HOSTS not in membership.settings.entries:
+        await until_answered(partial(membership.settings.change, JOINED_HOSTS, stored.encode(True)))
     if serves_clients:
         await until_answered(partial(renew_format, ledger))
         # An old disk may take a cell for retired that has been added again, so all are asked.
@@ -174,6 +180,14 @@ async def _part_from_the_others(
         if node.cell != cell and node.name in membership.members:
             await membership.retire(node.name)
             await membership.refresh()
+
+
+def _refuse_a_taken_name(name: str, membership: Membership) -> None:
+    """A name belongs to its latest claimant, so the newcomer would put another out of use."""
+    others = [it for it in membership.members.values() if not (it.joined and it.name == name)]
+    instances = (each.name for member in others for each in member.instances)
+    if name in {*(member.name for member in others), *instances, *membership.servers}:
+        raise ConfigError(f"the cluster already has a node or a server named {name}")
 
 
 async def _refuse_a_twin(

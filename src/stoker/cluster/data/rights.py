@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 _HOSTS = "hosts"
 """The entry that lists the cluster's hosts. It is empty in a note that began during a hold, since
 that lacks the very revocations which the hold is for."""
+_JOINED = "(joined)"
+"""In a list of hosts, it stands for those that no file lists. It never gives its word."""
 
 
 class Rights(Note[str, TableEntry]):
@@ -51,7 +53,8 @@ class Rights(Note[str, TableEntry]):
     def take_in(self, tenants: Tenants) -> None:
         changes = tenants.rights_since(self.entries)
         if tenants.hold is None:
-            changes[_HOSTS] = TableEntry(0, stored.encode(self._hosts))
+            hosts = self._hosts + [_JOINED] * tenants.has_had_joined_hosts
+            changes[_HOSTS] = TableEntry(0, stored.encode(hosts))
         elif self.hosts_witnessed is None:
             changes[_HOSTS] = ABSENT
         self.update(changes)
@@ -86,8 +89,9 @@ async def holding_tokens(config: ClusterConfig, restored: Ledger, digest: str) -
         return []
     owner = min(holders, key=lambda name: (not tenants[name].operator, name not in config.tenants))
     at = max(time.time(), *(it.token_made_at for it in tenants.values()))
+    hosts = _hosts_of(config) + [_JOINED] * tenants.has_had_joined_hosts
     values = {
-        HOLD: stored.encode(TokenHold(secrets.token_hex(8), _hosts_of(config))),
+        HOLD: stored.encode(TokenHold(secrets.token_hex(8), hosts)),
         RESTORE_TOKEN: stored.encode(RestoreToken(owner, digest)) if digest else b"",
     }
     return [

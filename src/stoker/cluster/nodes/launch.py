@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from stoker.cluster.configuration.configfile import read_config
+from stoker.cluster.configuration.newcomer import Newcomer
 from stoker.cluster.members import find_member
 from stoker.cluster.nodes import runtime
 from stoker.cluster.nodes.preflight import check_machine
@@ -11,16 +12,20 @@ from stoker.observe import logs
 from stoker.system.shortages import outlast_shortages
 
 
-def run_named(path: Path, name: str, embedded: bool = False) -> None:
+def run_named(
+    path: Path, name: str, embedded: bool = False, newcomer: Newcomer | None = None
+) -> None:
     """An embedded process runs every node."""
     config = read_config(path, embedded)
+    if newcomer:
+        config = newcomer.added_to(config, name)
     logs.configure(name)
-    check_machine(config, name)
+    check_machine(config, name, joins := newcomer is not None)
     if nodes := [node for node in config.nodes if embedded or node.name == name]:
         # A supervisor is spared these imports.
         from stoker.cluster.nodes.node import run_nodes
 
-        runtime.run(run_nodes(config, nodes, file=path))
+        runtime.run(run_nodes(config, nodes, file=path, joins=joins))
     else:
         ledger, member = find_member(config, name)
         folder, shards = Path(config.data) / name, config.shards // len(config.ledgers)

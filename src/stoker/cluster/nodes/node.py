@@ -58,10 +58,12 @@ async def run_nodes(
     nodes: list[NodeConfig],
     on_ready: Callable[[], None] = lambda: None,
     file: Path | None = None,
+    joins: bool = False,
 ) -> None:
     """Run until cancelled, then drain. If any part fails they all stop, and the process should end.
 
     `on_ready` is called once every node has its own copy of the app, whose files may then change.
+    With `joins`, the other nodes' files do not list these.
     """
     hidden = private_folders(config, file) if any(map(_has_workers, nodes)) else ()
     async with (
@@ -80,7 +82,7 @@ async def run_nodes(
             it.name: await _load_app(config, it, hidden, stack) for it in nodes if it.role == "host"
         }
         warnings: dict[str, str] = {}
-        cluster, founders = await join(config, nodes, ledgers, warnings)
+        cluster, founders = await join(config, nodes, ledgers, warnings, joins)
         identity = await until_answered(partial(read_key, ledger, IDENTITY_KEY)) or b""
         for other in (each for each in ledgers if each is not ledger):
             await other.close()
@@ -113,6 +115,7 @@ async def run_nodes(
                 hidden=hidden,
                 pending_mounts=mounts.pending if mounts else None,
                 founders=founders,
+                joined=joins,
                 vetting=NodeVetting(config, ledger),
                 other_hosts=config.hosts_beyond(cell),
                 open_ledger=partial(_open_other_cell, config, identity),

@@ -12,9 +12,12 @@ from stoker.host.execution.outline import Outline
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.limits import SILENCE_S
 from stoker.membership import EnrolledNode, Membership
+from stoker.system.stopping import STOP_S
 
 RETIRE_AFTER_S, RETIRE_CHECK_S = 600.0, 5.0
-"""A drained node that is silent for this long leaves the membership, and nobody calls it again."""
+"""A node that is silent for this long leaves the membership, if it is drained or has joined."""
+LEFT_AFTER_S = STOP_S + RETIRE_CHECK_S
+"""The same, for one that has joined and has said that it is stopping."""
 
 
 class Presence:
@@ -39,23 +42,45 @@ class Presence:
         incarnations = {member.incarnation for member in self._membership.members.values()}
         self._heard_s = {name: s for name, s in self._heard_s.items() if name in incarnations}
 
-    async def retire_drained(self, monitor: HeartbeatMonitor) -> None:
-        """One at each check. Time in which this host was paused or cut off does not count."""
-        membership, silent_s = self._membership, dict[str, float]()
+    async def retire_silent(self, monitor: HeartbeatMonitor) -> None:
+        """Those that are drained or have joined. Time in which this host was paused or cut off
+        does not count, and a change to a node's entry starts its count again."""
+        membership, silent_s = self._membership, dict[EnrolledNode, float]()
         while True:
             since_s = self._now()
             await asyncio.sleep(RETIRE_CHECK_S)
-            members, passed_s = membership.members.values(), monitor.confirmed * RETIRE_CHECK_S
+            passed_s = monitor.confirmed * RETIRE_CHECK_S
             silent_s = {
-                member.incarnation: silent_s.get(member.incarnation, 0) + passed_s
-                for member in members
-                if member.name in membership.draining
+                member: silent_s.get(member, 0) + passed_s
+                for member in membership.members.values()
+                if (member.joined or member.name in membership.draining)
                 and self._heard_s.get(member.incarnation, -inf) < since_s
             }
-            gone = (m for m in members if silent_s.get(m.incarnation, 0) >= RETIRE_AFTER_S)
-            if member := next(filter(self._is_needless, gone), None):
-                with suppress(LedgerUnavailable):
-                    await membership.retire(member.name)
+            with suppress(LedgerUnavailable):
+                for member in membership.superseded:
+                    if member.joined and member in membership.superseded:
+                        await membership.dismiss(member.name)
+                        await membership.refresh()
+                for member in silent_s:
+                    if await self._retire(member, silent_s[member]):
+                        silent_s[member] = 0
+                        await membership.refresh()
+
+    async def _retire(self, member: EnrolledNode, silent_s: float) -> bool:
+        """Returns whether it tried to change the member's entry."""
+        membership, has_left = self._membership, member.joined and member.stopping
+        if silent_s < (LEFT_AFTER_S if has_left else RETIRE_AFTER_S):
+            return False
+        if membership.members.get(member.name) != member or not self._is_needless(member):
+            return False
+        if has_left:
+            await membership.dismiss(member.name)
+        elif member.joined:
+            # Other hosts may hear it, and would start its calls again if its entry went.
+            await membership.presume_stopping(member)
+        else:
+            await membership.retire(member.name)
+        return True
 
     def _is_needless(self, gone: EnrolledNode) -> bool:
         """Calls wait for a pool that has an entry, and fail without one. A standby global

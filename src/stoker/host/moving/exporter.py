@@ -94,6 +94,8 @@ class Exporter:
     ) -> None:
         """`versions` are the app's. Every host has Stoker's own agents."""
         self._app_versions = versions
+        self.hosts = sum(node.role == "host" for node in ctx.cluster.nodes) or 1
+        """So many share the rate at which their cell copies."""
         self._ctx = ctx
         self._rt = runtime
         self._owned = owned
@@ -226,9 +228,8 @@ class Exporter:
         """Empty their logs into blobs, and copy those. Returns the shards that may be sealed."""
         compacted = [manager.compact_soon() for manager in self._managers(shards)]
         await self._until(lambda: all(done() for done in compacted), COMPACT_WAIT_S)
-        hosts = sum(node.role == "host" for node in self._ctx.cluster.nodes) or 1
         epochs = {shard.number: shard.epoch for shard in shards if shard.owned}
-        expected = await transfer.prepare(epochs, COPY_BYTES_PER_S / hosts)
+        expected = await transfer.prepare(epochs, COPY_BYTES_PER_S / self.hosts)
         return [shard for shard in shards if shard.owned and shard.number in expected]
 
     async def _seal(self, shards: list[Shard], target: TargetCell, cell: int) -> list[int]:

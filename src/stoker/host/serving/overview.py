@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from typing import cast
 
+from stoker.host.core.fleet import InstanceState
 from stoker.host.core.state import NEW, SENT, SETTLED
 from stoker.host.runtime import Runtime
 from stoker.host.serving import views
@@ -46,15 +47,22 @@ async def list_sessions(
 
 
 def instance_stats(runtime: Runtime) -> list[rq.InstanceStats]:
-    """One that was drained, has gone and is not in the file was removed on purpose."""
-    configured = {each.name for each in runtime.config.instances}
+    """One that is not in the file was removed on purpose if it has gone after a drain or a stop.
+    But a pool that has shrunk to nothing is still shown."""
+    configured, pools = {each.name for each in runtime.config.instances}, runtime.fleet.reach()
+
+    def has_left(server: InstanceState) -> bool:
+        member = server.node.member
+        has_stopped = member.joined and member.stopping and server.instance.pool in pools
+        return server.lost and (server.drained or has_stopped)
+
     return [
         rq.InstanceStats(
             name, server.node.member.name, server.instance.pool, server.instance.slots,
             "lost" if server.lost else "draining" if server.draining else "up", server.load,
         )
         for name, server in runtime.fleet.servers.items()
-        if name in configured or not (server.lost and server.drained)
+        if name in configured or not has_left(server)
     ]  # fmt: skip
 
 

@@ -304,7 +304,8 @@ class RequestRouter:
                 )
         stats = overview.merge_stats(gathering.result()[0])
         own = rq.CellStats(ctx.node.cell, True, stats.global_controller, stats.directive)
-        own.nodes, own.ledger, stats.cells = ctx.cluster.nodes, ledger, [own]
+        own.nodes = self._membership.with_joined_hosts(ctx.cluster.nodes, ctx.node.cell)
+        own.ledger, stats.cells = ledger, [own]
         return stats
 
     async def _ask_its_cell(self, request: rq.Drain | rq.Forget) -> rq.Reply:

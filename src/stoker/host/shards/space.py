@@ -43,9 +43,8 @@ class SpaceMonitor:
         self.quotas = Quotas(ctx.tenants)
         self._ctx = ctx
         self._on_paused = on_paused
-        self._hosts = sum(node.role == "host" for node in ctx.cluster.nodes) or 1
-        times = min(self._hosts, UNSEEN_HOSTS_MAX)
-        self._accounts = Accounts(ctx.incarnation, times)
+        self._accounts = Accounts(ctx.incarnation, 1)
+        self.count_hosts(sum(node.role == "host" for node in ctx.cluster.nodes))
         self.on_moved = self._accounts.on_moved
         self._accounts.growth.on_spent = self._on_growth
         self._readers = {self._read_usage: 0.0, self._read_health: GAP_S, self._read_blobs: GAP_S}
@@ -54,6 +53,11 @@ class SpaceMonitor:
         self._unjudged = False
         self._have_read: set[Callable[[], Awaitable[None]]] = set()
         self._informed_s = inf
+
+    def count_hosts(self, count: int) -> None:
+        """So many hosts share what may be stored before the others know of it."""
+        self._hosts = count or 1
+        self._accounts.waiting_times = min(self._hosts, UNSEEN_HOSTS_MAX)
 
     def is_informed(self) -> bool:
         """Until then it knows of no pause, and the sessions that it took would store all that

@@ -60,7 +60,7 @@ class Accounts:
         self.ledger, self.blobs = self.spaces = Space(), Space(kind=BLOB_STORE)
         self.growth = LogGrowth()
         self._key = HOLDINGS + incarnation.encode()
-        self._waiting_times = waiting_times
+        self.waiting_times = waiting_times
         self._meters: dict[int, UsageMeter] = {}
         """Of the shards that this host owns and has read."""
         self._own = Space(), Space()
@@ -171,7 +171,7 @@ class Accounts:
     def _count_waiting(self, *waiting: Counter[str]) -> None:
         for own, space, sizes in zip(self._own, self.spaces, waiting, strict=True):
             own.update(_WAITING, BytesByTenant({}, sizes))
-            judged = {tenant: size * self._waiting_times for tenant, size in sizes.items()}
+            judged = {tenant: size * self.waiting_times for tenant, size in sizes.items()}
             space.update(_WAITING, BytesByTenant({}, judged))
 
     def _keep(self, shard: int, held: StoredBytes) -> None:

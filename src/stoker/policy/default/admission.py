@@ -109,7 +109,7 @@ class AdmissionPolicy:
         self._share = 1.0
         self._turns = 0
         self._idle_s = -inf
-        self._waiters: deque[float] = deque(maxlen=WAITERS_MAX)
+        self._waiters: deque[tuple[float, frozenset[str]]] = deque(maxlen=WAITERS_MAX)
         """When the last requests were told to wait a moment."""
         self._try_s: OrderedDict[str, float] = OrderedDict()
         """When what is known of each root agent's pools is next in doubt."""
@@ -124,8 +124,11 @@ class AdmissionPolicy:
     def waiting(self) -> int:
         return sum(len(entrance.tickets) for entrance in self._entrances.values())
 
-    def waiting_for(self, pool: str) -> int:
-        return sum(len(it.tickets) for (pools, _), it in self._entrances.items() if pool in pools)
+    def waiting_for(self, pool: str, now: float) -> int:
+        """Count the tickets, and the requests that wait here and so ask again at each moment."""
+        in_line = (len(it.tickets) for (pools, _), it in self._entrances.items() if pool in pools)
+        asking = (pools for at_s, pools in self._waiters if at_s > now - 1.25 * MOMENT_S)
+        return sum(in_line) + sum(pool in pools for pools in asking)
 
     def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
         """0, or the seconds after which to try again."""
@@ -167,7 +170,7 @@ class AdmissionPolicy:
             entrance.admitted.add(1)
             return 0.0
         if self._may_wait(entrance, waited_s, now):
-            self._waiters.append(now)
+            self._waiters.append((now, pools))
             return MOMENT_S
         # Coming back early costs a request. Coming back late leaves the fleet idle, and a young
         # line has yet to show its speed, so nobody is sent away for over twice its age.
@@ -259,7 +262,7 @@ class AdmissionPolicy:
         """Whether a request that finds no place stays on the host, and is not yet refused."""
         if waited_s < PAUSE_S and not entrance.tickets:
             return True
-        room = len(self._waiters) < WAITERS_MAX or self._waiters[0] < now - MOMENT_S
+        room = len(self._waiters) < WAITERS_MAX or self._waiters[0][0] < now - MOMENT_S
         return room and max(waited_s, now - self._idle_s) < BURST_S
 
     def _find(self, tenant: str, root: str) -> tuple[frozenset[str], Entrance]:

@@ -103,7 +103,7 @@ class HostDispatcher(StickyDispatcher):
             share=self._share, pools={pool: limiter.demand(pool, now) for pool in limiter.pools},
         )  # fmt: skip
         for pool, demand in summary.pools.items():
-            demand.refused = self._admission.waiting_for(pool)
+            demand.refused = self._admission.waiting_for(pool, now)
         for pool, store in self._placement.stores.items():
             use, goal, demand = limiter.pools[pool], self._goals[pool], summary.pools[pool]
             demand.moves, demand.found = store.moves, store.found
