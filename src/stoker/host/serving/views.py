@@ -26,7 +26,7 @@ from stoker.protocol.outcomes import OK, Failure, Timing
 from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK, split_output
 from stoker.protocol.requests import ListSessions, SessionEvent, SessionStatus, Span, TimelineReply
 from stoker.protocol.sharding import id_in
-from stoker.protocol.usage import unpack_usage
+from stoker.protocol.usage import shown_usage, unpack_usage
 from stoker.workflow.calls import ChatState, handed_on
 from stoker.workflow.replay.receives import receive_call
 
@@ -44,7 +44,7 @@ def status_of(
             found.updated_at, found.turns, found.events, found.turn_s, generation=found.generation,
             unread=loose.unread, unhandled=loose.unhandled, events_dropped=found.events_dropped,
             questions=found.questions, error=found.failure, labels=found.labels or {},
-            usage=unpack_usage(found.usage),
+            usage=shown_usage(unpack_usage(found.usage) if found.usage else {}),
         )  # fmt: skip
     history, tree, loose = found.history, found.tree, found.loose_ends()
     opened, finished = history.opened, history.finished
@@ -55,7 +55,7 @@ def status_of(
         error=brief_failure(found) if brief else failure_of(found),
         generation=generation_of(found.uid), unread=loose.unread, unhandled=loose.unhandled,
         events_dropped=history.events_dropped, questions=tuple(history.questions),
-        labels=opened.labels, usage=dict(history.usage),
+        labels=opened.labels, usage=shown_usage(history.usage),
     )  # fmt: skip
     if finished is not None and finished.state == "done" and not brief:
         status.result = finished.value

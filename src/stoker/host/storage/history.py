@@ -49,7 +49,7 @@ from stoker.host.storage.records import (
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Holds, OutcomeStatus, Saved, manifest_in
 from stoker.protocol.outputs import ENVELOPE_OPENING
-from stoker.protocol.usage import UNUSED, Usage
+from stoker.protocol.usage import UNUSED, Counts, with_step
 from stoker.workflow.calls import Call, RunStart
 from stoker.workflow.decisions import add_decision
 
@@ -268,7 +268,7 @@ class History(Struct):
     """By agent and index, for the rewinds that have no outcome yet."""
     file_requests: list[int] = []
     """The `Kept.request` of each of clients' latest changes."""
-    usage: dict[str, Usage] = {}
+    usage: dict[str, Counts] = {}
     """By pool, over all its runs."""
 
     @classmethod
@@ -705,7 +705,7 @@ class History(Struct):
                 self.message_ids[cancel_id(entry.fingerprint)] = None
             self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result
         elif pool := entry.pool:
-            self.usage[pool] = self.usage.get(pool, UNUSED).plus(entry.timing)
+            self.usage[pool] = with_step(self.usage.get(pool, UNUSED), entry.timing)
         return entry
 
     def _forget(self, agent: str) -> list[Entry]:
