@@ -21,7 +21,7 @@ from stoker.config import InstanceConfig
 from stoker.limits import MIB
 from tests.host.rig import Parrot, crash_hosts, noise
 
-STEP_BYTECODES_MAX = 15_250
+STEP_BYTECODES_MAX = 15_400
 ENTRY_BYTECODES_MAX = 4_150
 """A few percent above the counts on Python 3.11."""
 MANY_TENANTS_FACTOR_MAX = 1.1

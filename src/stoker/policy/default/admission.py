@@ -11,6 +11,7 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
+from itertools import takewhile
 from math import inf, sqrt
 
 from stoker.config import SANDBOX_POOL
@@ -127,8 +128,8 @@ class AdmissionPolicy:
     def waiting_for(self, pool: str, now: float) -> int:
         """Count the tickets, and the requests that wait here and so ask again at each moment."""
         in_line = (len(it.tickets) for (pools, _), it in self._entrances.items() if pool in pools)
-        asking = (pools for at_s, pools in self._waiters if at_s > now - 1.25 * MOMENT_S)
-        return sum(in_line) + sum(pool in pools for pools in asking)
+        asking = takewhile(lambda it: it[0] > now - 1.25 * MOMENT_S, reversed(self._waiters))
+        return sum(in_line) + sum(pool in pools for _, pools in asking)
 
     def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
         """0, or the seconds after which to try again."""
