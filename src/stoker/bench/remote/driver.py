@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import signal
 import time
 from pathlib import Path
 from statistics import median
@@ -116,7 +117,9 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
             watchers += [watch_members(config, each, course, say) for each in config.ledgers]
             tasks = [group.create_task(watcher) for watcher in watchers]
             say(f"second 0 is at the Unix time {course.epoch_at:.3f}")
-            await Conductor(course, time.time, generators.progress, say).conduct()
+            conductor = Conductor(course, time.time, generators.progress, say)
+            asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, conductor.cut_short)
+            await conductor.conduct()
             course.extras |= await scraper.figures()
             say("reading the open sessions again")
             began_at = time.time()

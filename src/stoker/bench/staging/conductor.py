@@ -5,6 +5,8 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from math import inf
 
+from msgspec.structs import replace
+
 from stoker.bench.planning.layout import PlannedFault
 from stoker.bench.runs import Course, Struck
 from stoker.bench.users.load import Progress
@@ -53,6 +55,18 @@ class Conductor:
             self._course.invalid += map(str, failures.exceptions)
         self._course.ended_at = self._wall()
 
+    def cut_short(self) -> None:
+        """End the window now, or else the drain. The report has the times that were really played."""
+        course, job = self._course, self._course.job
+        run, now_s = job.scenario.run, (self._wall() - course.epoch_at) * job.speed
+        if now_s <= run.warmup_s:
+            return self._say("the run goes on, since nothing has been measured yet")
+        if now_s < run.window_end_s:
+            run = replace(run, measure_s=now_s - run.warmup_s)
+        else:
+            run = replace(run, drain_s=now_s - run.window_end_s)
+        course.job = replace(job, scenario=replace(job.scenario, run=run))
+
     async def _perform(self, planned_fault: PlannedFault, perform: Perform) -> None:
         course, fault = self._course, planned_fault.fault
         await asyncio.sleep(course.wall_at(fault.at_s) - self._wall())
@@ -78,12 +92,12 @@ class Conductor:
             self._awaited -= 1
 
     async def _watch(self) -> None:
-        course, run = self._course, self._course.job.scenario.run
+        course = self._course
         said_at, before_window, left_max = time.monotonic(), 0, 0.0
         while True:
             await asyncio.sleep(1.0 if course.job.sim else _POLL_S)
             now_s = (self._wall() - course.epoch_at) * course.job.speed
-            parts = self._progress()
+            run, parts = course.job.scenario.run, self._progress()
             course.live_sessions = max(course.live_sessions, sum(part.live for part in parts))
             admitted = sum(part.admitted for part in parts)
             course.admitted_sessions = max(course.admitted_sessions, admitted)
