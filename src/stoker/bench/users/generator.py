@@ -204,7 +204,8 @@ async def _service(load_spec: LoadSpec, kit: Kit) -> AsyncIterator[SystemUnderTe
             clients = Clients(
                 client, load_spec.urls, load_spec.token, ssl, secure, load_spec.crowd.audits
             )
-            yield StokerService(client, kit, clients, http)
+            stored = WorkPlan(load_spec.job.scenario).stored()
+            yield StokerService(client, kit, clients, http, stored)
 
 
 def _post(progress_report: ProgressReport) -> None:

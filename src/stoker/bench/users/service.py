@@ -27,8 +27,13 @@ class StokerService:
         kit: Kit,
         clients: Clients | None = None,
         http: ClientSession | None = None,
+        stored: range = range(0),
     ) -> None:
-        """`http` is for the gateway. With none, its sessions are played as plain ones."""
+        """`http` is for the gateway. With none, its sessions are played as plain ones.
+
+        The `stored` sessions share one client, as an import would. With a client for each request,
+        their TLS handshakes cost more than all the rest of making them."""
+        self._stored, self._in_bulk = stored, Clients(client)
         self._http = http
         self.clients = clients or Clients(client)
         self.kit = kit
@@ -36,14 +41,16 @@ class StokerService:
     async def open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> Visit:
         if session.style == "gateway" and self._http:
             return GatewayVisit(self._http, self.clients, self.kit, session)
-        visit = _Visit(self, session)
+        visit = _Visit(self, session, self._in_bulk if session.number in self._stored else None)
         await visit.open(first, ticket)
         return visit
 
 
 class _Visit:
-    def __init__(self, service: StokerService, session: SessionWork) -> None:
-        self._clients = service.clients
+    def __init__(
+        self, service: StokerService, session: SessionWork, clients: Clients | None = None
+    ) -> None:
+        self._clients = clients or service.clients
         self._kit = service.kit
         self._session = session
         self._id, self._tenant = f"session-{session.number}", tenant_name(session.tenant)
