@@ -1,11 +1,18 @@
 """The figures that only a run on many machines has."""
 
+import asyncio
+
+import msgspec
 import pytest
 
 from stoker.bench.analysis.phases import _machines
+from stoker.bench.remote.run_spec import write_run_spec
 from stoker.bench.remote.watching import recovered_at
 from stoker.bench.runs import Course, Sample, Struck, make_job
+from stoker.bench.staging.conductor import Conductor
 from stoker.bench.staging.usage import CPU_STATES
+from stoker.bench.users import generator
+from stoker.bench.users.load import Progress
 
 
 @pytest.mark.parametrize(
@@ -38,3 +45,38 @@ def test_each_machine_has_its_own_shares():
     assert (found["well"]["steal"], found["starved"]["steal"]) == (0, 0.5)
     assert (found["well"]["cores"], found["well"]["sent_mb_per_s"]) == (4, 2)
     assert found["starved"]["cores_by_role"] == {"host": 0.5}
+
+
+def test_a_run_is_cut_short_in_its_window_and_then_in_its_drain():
+    times = "run.warmup_s=10", "run.measure_s=100", "run.drain_s=50"
+    course, played = Course(job=make_job("smoke", times)), []
+    for now in 5, 40, 60:
+        Conductor(course, lambda now=now: now, list, print).cut_short()
+        run = course.job.scenario.run
+        played.append((run.warmup_s, run.measure_s, run.drain_s))
+    assert played == [(10, 100, 50), (10, 30, 50), (10, 30, 20)]
+
+
+def test_a_plan_has_the_scenarios_quotas(tmp_path):
+    job = make_job(
+        "smoke", ["cluster.quota_bytes=2000000000", "cluster.blob_quota_bytes=9000000000"]
+    )
+    (ledger,) = write_run_spec(job, ["a"], ["b"], 7400, tmp_path / "plan").config.ledgers
+    assert (ledger.quota_bytes, ledger.blob_quota_bytes) == (2e9, 9e9)
+
+
+async def test_a_long_preparation_says_how_far_it_has_got(monkeypatch):
+    class Scripted(generator.Generator):
+        begin = _ask_to_stop = _last_words = None
+
+    async def reports():
+        progress = Progress(stored=1200, made_old=3)
+        yield msgspec.json.encode(generator.ProgressReport(progress, preparing=True))
+        said.append(await lines.get())
+        yield msgspec.json.encode(generator.ProgressReport(progress))
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(generator, "_SAY_EVERY_S", 0.01)
+    lines, said = asyncio.Queue(), []
+    await generator.LoadGenerators([Scripted(reports())]).ready(lines.put_nowait)
+    assert said == ["preparing: 1,200 sessions are stored, and 3 have their histories"]

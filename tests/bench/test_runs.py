@@ -17,6 +17,7 @@ from stoker.bench.analysis.evidence import read_evidence
 from stoker.bench.analysis.summary import passed
 from stoker.bench.harness import run_job
 from stoker.bench.records import Seen
+from stoker.bench.remote import peeking
 from stoker.bench.remote.driver import report_again
 from stoker.bench.remote.run_spec import read_run_spec
 from stoker.bench.runs import Course, make_job
@@ -76,7 +77,9 @@ def assert_faults_reach_one_machine(plan, data, server, machine):
 
 
 @pytest.mark.parametrize("placed", [False, True], ids=["users_at_the_driver", "users_on_machines"])
-def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etcd, placed):
+def test_a_cluster_on_other_addresses_is_driven_and_reported_again(
+    tmp_path, etcd, monkeypatch, placed
+):
     rng = Random(os.getpid())
     first, second, third = (
         f"127.{rng.randint(2, 250)}.{rng.randint(0, 250)}.{n}" for n in (1, 2, 3)
@@ -118,6 +121,7 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
         for server in servers:
             server.wait(60)
     assert again["faults"][0]["short_steps"]["count"] > 0
+    assert bool(again["faults"][0]["token_lag_ms"]["p99"]) == placed
     assert course.absences.keys() >= {"ledger-0-0", "ledger-0-1", "ledger-0-2"}
     assert course.machine_samples.keys() >= {first, second}
     copies = list(tmp_path.glob("r*/copies")) if placed else [out / "records"]
@@ -125,6 +129,11 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
         {second, third} if placed else {"driver"}
     )
     assert all(len(read_evidence(course, folder).seen(Seen.REREAD)) for folder in copies)
+    if placed:
+        monkeypatch.setattr(peeking, "_COPIED_S", 0)
+        looks = (peeking.peek(course.job, each, course.epoch_at, 1e6, 1) for each in copies)
+        sampled = sum(stretch["short_steps"]["count"] for look in looks for stretch in look)
+        assert sampled >= again["short_steps"]["count"] > 0
 
 
 def test_a_simulation_repeats_itself(tmp_path):

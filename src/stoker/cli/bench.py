@@ -405,7 +405,10 @@ def serve(folder: Path, machine: str, data: Path, records: Path) -> None:
 @click.argument("folder", type=FOLDER)
 @_out
 def drive(folder: Path, out: Path) -> None:
-    """Play the plan in FOLDER against its machines, gather their records, and report."""
+    """Play the plan in FOLDER against its machines, gather their records, and report.
+
+    SIGUSR1 ends the measured window early, and then the drain.
+    """
     from stoker.bench.remote.driver import run_remote
     from stoker.bench.remote.run_spec import read_run_spec
 
@@ -433,6 +436,25 @@ def fault(folder: Path, do: str, data: Path, for_s: float) -> None:
     run_spec, data = read_run_spec(folder), data.resolve()
     doing = faults.deploy(run_spec, data) if do == "deploy" else faults.starve(data, for_s)
     click.echo(msgspec.json.encode(uvloop.run(doing)))
+
+
+@remote.command()
+@click.argument("folder", type=FOLDER)
+@click.option("--records", type=FOLDER, required=True, help="As it was given to `serve`.")
+@click.option("--epoch", type=float, required=True, help="Second 0, as `drive` printed it.")
+@click.option("--every", type=POSITIVE, default=60.0, help="Seconds in a line.  [default: 60]")
+@click.option(
+    "--one-in", type=COUNT, default=7, help="Of this machine's part of the sessions.  [default: 7]"
+)
+def peek(folder: Path, records: Path, epoch: float, every: float, one_in: int) -> None:
+    """On a --load machine, show how the run of the plan in FOLDER has gone so far."""
+    from stoker.bench.analysis.summary import stretch_row
+    from stoker.bench.remote import peeking
+    from stoker.bench.remote.checking import COPIES
+    from stoker.bench.remote.run_spec import read_run_spec
+
+    for each in peeking.peek(read_run_spec(folder).job, records / COPIES, epoch, every, one_in):
+        click.echo(f"{each['at_s']:7.0f} s  {stretch_row(each)}")
 
 
 @remote.command()

@@ -82,6 +82,7 @@ def figures(course: Course, findings: RunFindings) -> Figures:
         "violations": {name: len(steps) for name, steps in findings.violations.items()},
         "repeated_runs": findings.repeated_runs,
         "cost": cost,
+        "before_faults": _before_faults(course, findings),
         "faults": [_during(struck, course, findings) for struck in course.struck],
         "over_time": [_slice(course, findings, *edges[n : n + 2]) for n in range(_SLICES)],
     }
@@ -237,6 +238,36 @@ def _slice(course: Course, findings: RunFindings, begins_s: float, ends_s: float
     }
 
 
+def stretch(course: Course, findings: RunFindings, begins_s: float, ends_s: float) -> Figures:
+    """The steps and the turns that ended between two times, which nothing later can have hit."""
+    steps = within(findings.steps, "resolved_s", begins_s, ends_s)
+    turns = within(findings.turns, "done_s", begins_s, ends_s)
+    asked = within(findings.turns, "asked_s", begins_s, ends_s)
+    return {
+        "at_s": rounded(begins_s),
+        "for_s": rounded(ends_s - begins_s),
+        "slowdown": _slowdown(turns),
+        "first_token_s": spread(known(asked["first_token_s"]), "p50", "p99"),
+        "short_steps": _short(steps),
+        "overhead_ms": _overhead(steps, course),
+        "token_lag_ms": _token_lag(findings, begins_s, ends_s),
+        **_throughput(turns, steps, begins_s, ends_s),
+    }
+
+
+def _before_faults(course: Course, findings: RunFindings) -> Figures | None:
+    run = course.job.scenario.run
+    first_s = min((fault_window(course, struck)[0] for struck in course.struck), default=0)
+    if first_s <= run.warmup_s:
+        return None
+    return stretch(course, findings, run.warmup_s, min(first_s, run.window_end_s))
+
+
+def _token_lag(findings: RunFindings, begins_s: float, ends_s: float) -> Figures:
+    lags = within(findings.token_lags, "made_s", begins_s, ends_s)
+    return spread(lags["lag_ms"], "p50", "p99", "max")
+
+
 def _during(struck: Struck, course: Course, findings: RunFindings) -> Figures:
     """The steps that were issued in a fault's window, and the turns that were outstanding in it."""
     window = begins_s, _ = fault_window(course, struck)
@@ -257,6 +288,7 @@ def _during(struck: Struck, course: Course, findings: RunFindings) -> Figures:
         "slowdown": _slowdown(turns),
         "short_steps": _short(steps),
         "overhead_ms": _overhead(steps, course),
+        "token_lag_ms": _token_lag(findings, *window),
         "longest_stall_s": rounded(stalls["length_s"][running].max(initial=0)),
         "longest_wait_s": _longest_wait_s(outstanding, begins_s),
         "agent_wait_s": _agent_waits(outstanding),

@@ -57,6 +57,11 @@ def _roofline(report: Mapping[str, Any]) -> Iterator[str]:
         yield f"The run used {used:.0%} of {busiest}, where its work needed {needed:.0%}."
 
 
+def stretch_row(stretch: Mapping[str, Any]) -> str:
+    names = "slowdown", "first_token_s", "short_steps", "overhead_ms", "token_lag_ms"
+    return "  ".join(f"{name} {_row(stretch[name], 'p50', 'p99')}" for name in names)
+
+
 def summarise(report: Mapping[str, Any]) -> str:
     short, cost = report["short_steps"], report["cost"]
     rows = {
@@ -100,6 +105,8 @@ def summarise(report: Mapping[str, Any]) -> str:
         rows["cost"] = f"{_row(report, 'steps_per_cpu_s')}  {totals}"
         cores = {role: used["cores"] for role, used in cost["by_role"].items()}
         rows["  cores"] = _row(cores, *cores)
+    if calm := report.get("before_faults"):
+        rows["before the faults"] = stretch_row(calm)
     for fault in report["faults"]:
         rows[f"{fault['at_s']:.0f} s: {fault['do']} {fault['target'] or ''}"] = (
             f"short steps {_row(fault['short_steps'], 'p99')}  "

@@ -96,6 +96,9 @@ class ProcessLayout:
         )
         for node in config.nodes:
             node.workers = self.workers if node.instances else 0
+        for ledger in config.ledgers:
+            ledger.quota_bytes = job.scenario.cluster.quota_bytes or ledger.quota_bytes
+            ledger.blob_quota_bytes = job.scenario.cluster.blob_quota_bytes
         return self.with_cells(config)
 
     def with_cells(self, config: ClusterConfig) -> ClusterConfig:

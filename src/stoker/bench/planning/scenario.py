@@ -307,6 +307,9 @@ class Cluster(_ScenarioTable, kw_only=True):
     generators: Count | None = None
     commit_every_ms: Annotated[float, Meta(gt=0, le=100)] | None = None
     frame_log: bool = False
+    quota_bytes: Annotated[int, Meta(gt=0)] | None = None
+    """The ledger's. A lower one leaves more of a member's disk to its blobs."""
+    blob_quota_bytes: Annotated[int, Meta(ge=0)] = 0
     stream_unwatched: bool = True
     lease_grace_s: Annotated[float, Meta(ge=0, le=600)] | None = None
     """Left out, it is what `stoker init` writes."""

@@ -24,6 +24,8 @@ from stoker.bench.runs import ClockOffset, Course, Sample
 from stoker.net.tls import client_context
 
 PULL_S = 0.5
+COPIES = "copies"
+"""The folder among a load machine's records that has those which it checks."""
 _CLOCK_PERIOD_S = 10.0
 _FIRST_READ_ROWS = 16
 _ROWS = {layout.suffix: row_type(layout) for layout in LAYOUTS}

@@ -108,7 +108,7 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
             raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
         course, scraper = Course(job=job), Scraper(http, urls, run_spec.token)
         async with (
-            _generating(run_spec, http.connector, out) as generators,
+            _generating(run_spec, http.connector, out, say) as generators,
             asyncio.TaskGroup() as group,
         ):
             group.create_task(checker.collect())
@@ -157,10 +157,10 @@ def _restarts(run_spec: RunSpec, checker: Checker) -> list[Struck]:
 
 
 def _generating(
-    run_spec: RunSpec, connector: aiohttp.BaseConnector | None, out: Path
+    run_spec: RunSpec, connector: aiohttp.BaseConnector | None, out: Path, say: Say
 ) -> contextlib.AbstractAsyncContextManager[LoadGenerators[Generator]]:
     if placed_generators(run_spec):
-        return relayed(run_spec, connector)
+        return relayed(run_spec, connector, say)
     records = out / "records" / "driver"
     charges = [run_spec.load_spec(index, records) for index in range(len(run_spec.layout.crowds))]
     return generating(charges, lambda name: Launch(), out / "logs")

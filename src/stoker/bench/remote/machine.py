@@ -11,7 +11,7 @@ from msgspec import structs
 
 from stoker.bench.planning.layout import role_of, setup_for
 from stoker.bench.planning.plan import WorkPlan
-from stoker.bench.remote.checking import Checker, MachineRecords, Wanted, connect, new_rows
+from stoker.bench.remote.checking import COPIES, Checker, MachineRecords, Wanted, connect, new_rows
 from stoker.bench.remote.relay import GeneratorRelay
 from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.runs import Course
@@ -67,7 +67,7 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
 
     http, server, duties = connect(run_spec), web.Application(client_max_size=0), [meter.run]
     if machine in (checkers := run_spec.checkers):
-        shutil.rmtree(copies := records / "copies", ignore_errors=True)
+        shutil.rmtree(copies := records / COPIES, ignore_errors=True)
         checker = Checker(http, run_spec, copies, checkers.index(machine), len(checkers))
         server.router.add_post("/findings", findings)
         duties.append(checker.collect)

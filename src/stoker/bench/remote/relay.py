@@ -1,7 +1,7 @@
 """Load generators on other machines. Each is relayed to the driver over a socket of its own.
 
 The driver sends the seconds left until second 0, since the clocks differ, and later any text to
-stop it. The machine reports progress from the moment that the generator is ready.
+stop it. The machine reports the generator's progress all along.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from aiohttp import web
 
 from stoker.bench.planning.layout import generator_name
 from stoker.bench.remote.run_spec import RunSpec
+from stoker.bench.staging.conductor import Say
 from stoker.bench.users.generator import Generator, LoadGenerators, Spawned
 from stoker.cluster.machine.local import Launch
 from stoker.errors import Unavailable
@@ -62,7 +63,6 @@ async def _pass_on(generator: Spawned, socket: web.WebSocketResponse) -> None:
             await socket.send_bytes(msgspec.json.encode(generator.progress_report))
             await asyncio.sleep(_POST_S)
 
-    await generator.ready()
     async with asyncio.TaskGroup() as group:
         posting = group.create_task(keep_posting())
         left_s = float(await socket.receive_str())
@@ -110,7 +110,7 @@ def placed_generators(run_spec: RunSpec) -> list[tuple[int, str]]:
 
 @contextlib.asynccontextmanager
 async def relayed(
-    run_spec: RunSpec, connector: aiohttp.BaseConnector | None
+    run_spec: RunSpec, connector: aiohttp.BaseConnector | None, say: Say
 ) -> AsyncIterator[LoadGenerators[Relayed]]:
     """Every placed generator, with its starting sessions open."""
     async with contextlib.AsyncExitStack() as stack:
@@ -123,5 +123,5 @@ async def relayed(
             connecting = http.ws_connect(run_spec.url(machine, f"load/{index}"))
             handles.append(Relayed(machine, await stack.enter_async_context(connecting)))
         generators = LoadGenerators(handles)
-        await generators.ready()
+        await generators.ready(say)
         yield generators

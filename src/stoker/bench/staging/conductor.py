@@ -56,7 +56,7 @@ class Conductor:
         self._course.ended_at = self._wall()
 
     def cut_short(self) -> None:
-        """End the window now, or else the drain. The report has the times that were really played."""
+        """End the window now, or else the drain. The report has the times as played."""
         course, job = self._course, self._course.job
         run, now_s = job.scenario.run, (self._wall() - course.epoch_at) * job.speed
         if now_s <= run.warmup_s:

@@ -1,7 +1,7 @@
 """A load generator as its own process, and the harness's handle on one.
 
 The harness writes two lines to it: its `LoadSpec`, then the wall time of second 0. It answers with
-a `ProgressReport` a line, from the moment that it is ready, and stops when its input closes.
+a `ProgressReport` a line, and stops when its input closes.
 """
 
 import asyncio
@@ -36,6 +36,8 @@ from stoker.errors import Unavailable
 from stoker.system.parent_death import dying_with_parent
 
 _TICK_S = 0.1
+_PREPARING_TICK_S = 1.0
+_SAY_EVERY_S = 15.0
 _HEAD_START_S = 0.2
 _LINE_BYTES_MAX = 1 << 26
 _VIEWERS_GC = 2000, 20, 500
@@ -56,13 +58,14 @@ class ProgressReport(Struct):
     progress: Progress
     lag_s: float = 0.0
     """In the last progress report: the 99th percentile of how late the generator's loop ran."""
+    preparing: bool = False
 
 
 class Generator(ABC):
     """The harness's handle on one, wherever it runs."""
 
     def __init__(self, progress_reports: AsyncIterable[bytes]) -> None:
-        self.progress_report = ProgressReport(Progress())
+        self.progress_report = ProgressReport(Progress(), preparing=True)
         self._ready = asyncio.Event()
         self._reader = asyncio.create_task(self._read(progress_reports))
 
@@ -92,7 +95,8 @@ class Generator(ABC):
         try:
             async for line in progress_reports:
                 self.progress_report = msgspec.json.decode(line, type=ProgressReport)
-                self._ready.set()
+                if not self.progress_report.preparing:
+                    self._ready.set()
         finally:
             self._ready.set()
 
@@ -144,8 +148,17 @@ G = TypeVar("G", bound=Generator, covariant=True)
 
 
 class LoadGenerators(tuple[G, ...]):
-    async def ready(self) -> None:
-        await asyncio.gather(*(generator.ready() for generator in self))
+    async def ready(self, say: Callable[[str], None] = lambda line: None) -> None:
+        """Says how far the preparation has got, if it takes long."""
+        waiting = asyncio.gather(*(generator.ready() for generator in self))
+        try:
+            while not (await asyncio.wait([waiting], timeout=_SAY_EVERY_S))[0]:
+                parts = [generator.progress_report.progress for generator in self]
+                stored, old = sum(it.stored for it in parts), sum(it.made_old for it in parts)
+                say(f"preparing: {stored:,} sessions are stored, and {old:,} have their histories")
+            await waiting
+        finally:
+            waiting.cancel()
 
     async def begin(self, course: Course) -> None:
         course.epoch_at = time.time() + _HEAD_START_S
@@ -213,6 +226,12 @@ def _post(progress_report: ProgressReport) -> None:
     sys.stdout.buffer.flush()
 
 
+async def _keep_posting_preparation(users: Users) -> None:
+    while True:
+        await asyncio.sleep(_PREPARING_TICK_S)
+        _post(ProgressReport(users.progress(), preparing=True))
+
+
 async def _keep_posting(users: Users, lags: list[float]) -> None:
     loop = asyncio.get_running_loop()
     while True:
@@ -233,7 +252,9 @@ async def _serve() -> None:
     kit, lags = Kit(load_spec.setup), [0.0, 0.0]
     async with _service(load_spec, kit) as service:
         users = Users(WorkPlan(load_spec.job.scenario), kit, service, load_spec.crowd)
+        posting = asyncio.create_task(_keep_posting_preparation(users))
         await users.prepare()
+        posting.cancel()
         if load_spec.job.scenario.load.watched:
             gc.freeze()
             gc.set_threshold(*_VIEWERS_GC)

@@ -67,6 +67,8 @@ class Progress(Struct):
     live: int = 0
     admitted: int = 0
     stored: int = 0
+    made_old: int = 0
+    """Starting sessions that have played their histories."""
     awaited: int = 0
     """Outstanding turns that were asked before the window's end."""
     settled: bool = False
@@ -96,7 +98,7 @@ class Users:
     def progress(self) -> Progress:
         over = self._now_s() >= self._plan.scenario.run.window_end_s
         self._progress.settled = over and not self._progress.awaited
-        self._progress.admitted = len(self._visits)
+        self._progress.admitted, self._progress.made_old = len(self._visits), len(self._made_old)
         self._progress.refusals = self._refusals + self._service.own_refusals
         return self._progress
 
