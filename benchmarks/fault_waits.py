@@ -6,7 +6,8 @@ The report lays a step's whole overhead to each fault whose window the step touc
 touches several. Here the overhead has three parts: the wait before the first attempt, the time that
 is lost by redoing the step, and the wait after its service. A wait counts for each window that it
 touches itself, and redoing for the one in which the last attempt starts. Times are in seconds from
-the fault's start.
+the fault's start. With several kinds of session, each has a line of its own, since a gateway's
+clients have no session to take over. The last line is of the times that no fault touched.
 """
 
 import sys
@@ -23,12 +24,12 @@ from stoker.bench.analysis.expectations import expect, step_names
 from stoker.bench.analysis.findings import overlapping
 from stoker.bench.planning.layout import usable_cores
 from stoker.bench.planning.plan import WorkPlan
-from stoker.bench.records import Seen
+from stoker.bench.records import SESSION_SHIFT, Seen
 from stoker.bench.runs import Course
 
-FIELDS = "begins_s,ends_s,wait_s,part,name"
+FIELDS = "begins_s,ends_s,wait_s,part,name,kind,session"
 PARTS = "before", "redoing", "after"
-LIMITS_S = 2, 4, 10
+LIMITS_S = 0.3, 1, 4, 10
 
 
 def read_waits(course, records, shares, share):
@@ -51,20 +52,41 @@ def read_waits(course, records, shares, share):
         (started_s, started_s, redoing_s),
         (ended_s, resolved_s, after_s),
     ]
-    rows = [[*part, np.full(len(ids), n), steps["name"]] for n, part in enumerate(parts)]
+    whose = steps["name"], steps["kind"], ids >> SESSION_SHIFT
+    rows = [[*part, np.full(len(ids), n), *whose] for n, part in enumerate(parts)]
     return np.rec.fromarrays(np.hstack(rows), names=FIELDS)
+
+
+def show_longest(course, title, waits, begins_s):
+    names = step_names(WorkPlan(course.job.scenario))
+    print(title, *((waits["wait_s"] > s).sum() for s in LIMITS_S), end="")
+    for n, part in enumerate(PARTS):
+        for it in np.sort(waits[waits["part"] == n], order="wait_s")[-1:]:
+            if it["wait_s"] > 0.01:
+                span = f"{it['begins_s'] - begins_s:.1f} to {it['ends_s'] - begins_s:.1f}"
+                print(f"; {it['wait_s']:.2f} {part} {names[int(it['name'])]} ({span})", end="")
+    print()
+
+
+def show_kinds(course, title, waits, begins_s):
+    show_longest(course, title, waits, begins_s)
+    for number, kind in enumerate(kinds := course.job.scenario.kinds):
+        if len(kinds) > 1:
+            show_longest(course, f"  {kind.name}", waits[waits["kind"] == number], begins_s)
+
+
+def show_calm(course, waits):
+    windows = [timings.fault_window(course, struck) for struck in course.struck]
+    calm = waits[waits["begins_s"] > course.job.scenario.run.warmup_s / 2]
+    for begins_s, ends_s in windows:
+        calm = calm[(calm["ends_s"] < begins_s) | (calm["begins_s"] > ends_s)]
+    show_longest(course, "no fault", calm, 0)
 
 
 def show(course, struck, waits):
     window = begins_s, ends_s = timings.fault_window(course, struck)
     own = overlapping(waits, "begins_s", "ends_s", [window])
-    names = step_names(WorkPlan(course.job.scenario))
-    print(struck.do, struck.target or "", *((own["wait_s"] > s).sum() for s in LIMITS_S), end="")
-    for n, part in enumerate(PARTS):
-        if (it := np.sort(own[own["part"] == n], order="wait_s")[-1])["wait_s"] > 0.01:
-            span = f"{it['begins_s'] - begins_s:.1f} to {it['ends_s'] - begins_s:.1f}"
-            print(f"; {it['wait_s']:.2f} {part} {names[int(it['name'])]} ({span})", end="")
-    print()
+    show_kinds(course, f"{struck.do} {struck.target or ''}", own, begins_s)
     if struck.target == "ledger":
         back_s = (
             waits["ends_s"][waits["part"] == PARTS.index("after")] - ends_s + timings.AFTER_FAULT_S
@@ -82,3 +104,4 @@ if __name__ == "__main__":
     print(f"fault, waits over {LIMITS_S} s; the longest of each part")
     for struck in course.struck:
         show(course, struck, waits)
+    show_calm(course, waits)

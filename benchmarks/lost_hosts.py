@@ -17,7 +17,8 @@ FAULTS = {
     "kill": ('do="kill", target="host"', 3),
     "pause": ('do="pause", target="host"', 3),
     "drain": ('do="drain", target="host"', 10),
-    "deploy": ('do="deploy"', 10),
+    "deploy": ('do="deploy", in_place=true', 10),
+    "restart": ('do="deploy"', 10),
 }
 WARMUP_S, GAP_S = 50, 33
 SESSIONS_A_SERVER = 8

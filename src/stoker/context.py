@@ -37,7 +37,7 @@ class NodeContext:
     """With the ledger and nodes of this node's cell alone."""
     node: NodeConfig
     incarnation: str
-    """Unique to this start of the process. No slash in it."""
+    """Unique to this start of the node. No slash in it."""
     endpoint: Endpoint
     ledger: Ledger
     policy: Policy
@@ -73,6 +73,14 @@ class NodeContext:
     def born(self) -> range:
         """The shards that this node's cell began with. Once a shard has a head, that decides."""
         return born_in(self.node.cell, self.founders, self.cluster.shards)
+
+    process: str = ""
+    """Set if the process replaces another in place, and so has that one's incarnation."""
+
+    @property
+    def token(self) -> str:
+        """Unique to this process."""
+        return self.incarnation + self.process
 
     vetting: ChangeChecks = field(default_factory=ChangeChecks)
     tenants: Tenants = field(init=False)

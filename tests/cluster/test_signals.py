@@ -3,6 +3,8 @@
 import asyncio
 import signal
 
+import aiohttp
+
 import stoker
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
@@ -24,6 +26,24 @@ async def test_a_stop_saves_what_was_written_since_the_last_call(tmp_path):
         cluster.start()
         await cluster.wait_ready()
         assert [await sh("cat log") for sh in boxes] == ["made\nlate"] * 2
+
+
+async def test_a_stop_tells_of_each_release_so_that_no_lease_is_waited_out(tmp_path, etcd):
+    """With no peer it gives its running call up at once, as it otherwise does after 20 s."""
+    base = ClusterConfig(
+        app=boxes_app.__file__, data=f"{tmp_path}/data", directories=str(tmp_path), shards=1
+    )
+    config = plan(base, [[InstanceConfig(name="box")]], hosts=1, globals=0, members=1)
+    async with LocalCluster(config) as cluster, stoker.AsyncClient(cluster.urls) as client:
+        sh = Served(await client.open("driver", {"kind": "NoFiles"}))
+        await sh.send(f"[ -e {tmp_path}/began ] || (touch {tmp_path}/began; exec sleep 600)")
+        await until((tmp_path / "began").exists)
+        await cluster.stop("instances-0")
+        cluster.start("instances-0")
+        assert await sh("echo next") == ""
+        async with aiohttp.request("GET", f"{cluster.urls[0]}/metrics") as response:
+            metrics = await response.text()
+        assert '"releases"' in metrics and '"revocations"' not in metrics
 
 
 async def test_a_second_signal_ends_the_drain(tmp_path, etcd):

@@ -241,3 +241,19 @@ async def test_the_only_host_that_had_a_deploy_remembers_it_through_a_restart(c)
     await asyncio.sleep(10)
     assert not c.hosts["host-1"].shards
     assert {(await session.status()).state for session in sessions} == {"waiting"}
+
+
+@pytest.mark.parametrize("how", ["drain", "stop"])
+@simulated(hosts=2)
+async def test_the_last_host_of_a_rollback_drains_at_once(c, how):
+    old = c.app
+    await restart_all_on(c, make_app(c.runs, "2", [old]))
+    await asyncio.sleep(70)
+    c.app = old
+    for _ in range(2):
+        await c.fault("kill", "host", ["host-0"], 0.3)
+        await asyncio.sleep(5)
+    assert not c.hosts["host-0"].shards
+    async with asyncio.timeout(3):
+        await (c.user.drain if how == "drain" else c.stop)("host-1")
+        await reach(lambda: len(c.hosts["host-0"].shards) == c.config.shards)

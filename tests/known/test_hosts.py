@@ -7,8 +7,7 @@ import pytest
 from stoker.host.shards.ownership import Ownership
 from stoker.host.storage.history import History
 from tests.host import test_ledger_space as space
-from tests.host.rig import make_app, reach, simulated
-from tests.host.test_absent_nodes import restart_all_on
+from tests.host.rig import reach, simulated
 from tests.host.test_containment import plant
 from tests.host.test_standbys import ids_on, open_crews
 from tests.host.test_stopping import busy_node
@@ -16,20 +15,6 @@ from tests.host.test_stopping import busy_node
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("the hosts that were rolled back count as having missed the deploy for another 60 s")
-@simulated(hosts=2)
-async def test_the_last_host_of_a_rollback_drains_at_once(c):
-    old = c.app
-    await restart_all_on(c, make_app(c.runs, "2", [old]))
-    await asyncio.sleep(70)
-    c.app = old
-    await c.fault("kill", "host", ["host-0"], 0.3)
-    await asyncio.sleep(5)
-    await c.user.drain("host-1")
-    await asyncio.sleep(20)
-    assert not c.hosts["host-1"].shards
 
 
 @known("each host takes values that the others have yet to see")

@@ -159,12 +159,18 @@ def dev(**options: Any) -> None:
 @_option("--cell", None, "The cell that it joins, if there are several.", type=click.IntRange(0))
 @_option("--slots", 32, "Calls that a sandbox runs at once.", type=click.IntRange(1))
 @_option("--memory-bytes", 0, "A host's budget.", type=click.IntRange(0, 2**53))
-def node(config: Path, name: str, embedded: bool, **joining: Any) -> None:
+@click.option("--replace", is_flag=True, help="Take over from its running process, with no pause.")
+@click.option("--detach", is_flag=True, help="With --replace: return once it has taken over.")
+def node(
+    config: Path, name: str, embedded: bool, replace: bool, detach: bool, **joining: Any
+) -> None:
     """Run the node or ledger member NAME of a cluster.
 
     With --join and --address, NAME is new, and the other options describe it. A `models` node feeds
     the servers of `stoker server add`.
     """
+    if detach and not replace:
+        raise click.UsageError("--detach needs --replace")
     from stoker.cluster.nodes import runtime
 
     kind, source = joining["kind"], click.get_current_context().get_parameter_source
@@ -179,7 +185,8 @@ def node(config: Path, name: str, embedded: bool, **joining: Any) -> None:
     from stoker.cluster.configuration.newcomer import Newcomer
     from stoker.cluster.nodes.launch import run_named
 
-    run_named(config, name, embedded, Newcomer(**joining) if kind else None)
+    newcomer = Newcomer(**joining) if kind else None
+    run_named(config, name, embedded, newcomer, replaces=replace, detaches=detach)
 
 
 @click.command()

@@ -93,7 +93,7 @@ class Controller:
         """Its engine turns requests away for now, and peers can take them."""
         self.unsound = False
         """It is refusing because its engine cannot serve at all."""
-        self._scheduler = scheduler
+        self.scheduler = scheduler
         self._owners = owners
         self._outbox = outbox
         self._counters = counters
@@ -119,7 +119,7 @@ class Controller:
                 self._tell(run, Need(self.name, run.key, run.shard, run.attempt))
             else:
                 self._steps[run.key] = step
-                self._scheduler.enqueue(step, now)
+                self.scheduler.enqueue(step, now)
             self._advance(now)
 
     def on_drop(self, drop: Drop, now: float) -> None:
@@ -149,7 +149,7 @@ class Controller:
             transcript = self._chats.get(advise.chat)
         else:
             transcript = self._chats.extend(advise.prompt, lend=False)
-        self._scheduler.on_advice(advise.chat, advise.advice, transcript, now)
+        self.scheduler.on_advice(advise.chat, advise.advice, transcript, now)
         if advise.advice.release:
             self._chats.forget(advise.chat)
         self._advance(now)
@@ -200,7 +200,7 @@ class Controller:
 
     def on_directive(self, directive: Directive, now: float) -> None:
         """Takes effect at the next event or tick."""
-        self._scheduler.on_directive(directive, now)
+        self.scheduler.on_directive(directive, now)
 
     # From the engine or sandbox
 
@@ -243,7 +243,7 @@ class Controller:
         step.run = replace(run, work=replace(run.work, begun=begun))
         step.phase, step.made_tokens = QUEUED, len(begun.tokens)
         step.arrived_s += served_s
-        self._scheduler.enqueue(step, now)
+        self.scheduler.enqueue(step, now)
         self._advance(now)
 
     def on_refused(self, run: Run, reply: type[Need | Returned], now: float) -> None:
@@ -251,10 +251,18 @@ class Controller:
         step = self._running(run)
         if step is not None:
             del self._steps[run.key]
-            self._scheduler.finished(step, None, now)
+            self.scheduler.finished(step, None, now)
             self._counters["needs" if reply is Need else "unbound"] += 1
             self._tell(run, reply(self.name, run.key, run.shard, step.attempt))
             self._advance(now)
+
+    def pass_on(self, run: Run, now: float) -> HeldJob | None:
+        """Forget a step that was about to start, since the node's new process is to have it."""
+        if (step := self._running(run)) is not None:
+            del self._steps[run.key]
+            self.scheduler.finished(step, None, now)
+            self._advance(now)
+        return step
 
     def on_text(self, run: Run, delta: Delta) -> None:
         if (step := self._running(run)) is None:
@@ -290,7 +298,7 @@ class Controller:
         for step in self.steps():
             if step.chat == order.chat and step.phase is QUEUED:
                 step.warmed_s += min(result.timing.service_s, now - step.arrived_s)
-        self._scheduler.warmed(order, result, now)
+        self.scheduler.warmed(order, result, now)
         self._advance(now)
 
     def copy(self, run: Run, tried: Container[str]) -> str | None:
@@ -309,7 +317,7 @@ class Controller:
         step = self._running(run)
         if step and step not in self._slotless and len(self._slotless) < self.instance.slots:
             self._slotless.add(step)
-            self._scheduler.finished(step, None, now)
+            self.scheduler.finished(step, None, now)
             self._advance(now)
 
     # From peers
@@ -373,7 +381,7 @@ class Controller:
         self._advance(now)
         if not self.serving:
             return None
-        load = self._scheduler.load(now)
+        load = self.scheduler.load(now)
         load.refusing, load.unsound = self.refusing, self.unsound
         return load
 
@@ -434,19 +442,19 @@ class Controller:
         step = self._receive(run, now - offer.queued_s)
         assert step is not None and step.movable
         step.moves = offer.moves
-        if not self._scheduler.accepts(step, now):
+        if not self.scheduler.accepts(step, now):
             if step.chat is not None:
                 self._chats.forget(step.chat)
             return False
         self._steps[run.key] = step
-        self._scheduler.enqueue(step, now)
+        self.scheduler.enqueue(step, now)
         return True
 
     def _requeue(self, step: HeldJob, peer: str, now: float) -> None:
         self._counters["moves_declined"] += 1
         self.mover.loads.pop(peer, None)  # or the same offer would be made again at once
         step.phase = QUEUED
-        self._scheduler.enqueue(step, now)
+        self.scheduler.enqueue(step, now)
 
     def _withdraw(self, step: HeldJob, now: float) -> None:
         del self._steps[step.key]
@@ -454,11 +462,11 @@ class Controller:
             del self._finished[step]
             for blocked in self._backpressure.drop(step) if step.large_bytes else ():
                 blocked.phase = QUEUED
-                self._scheduler.enqueue(blocked, now)
+                self.scheduler.enqueue(blocked, now)
             return
         self._give_back(step)
         if step.phase is QUEUED:
-            self._scheduler.remove(step, now)
+            self.scheduler.remove(step, now)
         elif step.phase is BLOCKED:
             self._backpressure.withdraw(step)
         elif step.phase is OFFERED:
@@ -471,7 +479,7 @@ class Controller:
         if step in self._slotless:
             self._slotless.remove(step)
         else:
-            self._scheduler.finished(step, result, now)
+            self.scheduler.finished(step, result, now)
 
     def _return(self, step: HeldJob, now: float) -> None:
         self._withdraw(step, now)
@@ -485,6 +493,9 @@ class Controller:
     def _running(self, run: Run) -> HeldJob | None:
         step = self._steps.get(run.key)
         return step if step is not None and step.run is run and step.phase is RUNNING else None
+
+    def step(self, key: str) -> HeldJob | None:
+        return self._steps.get(key)
 
     def steps(self) -> Iterator[HeldJob]:
         return iter(self._steps.values())
@@ -516,7 +527,7 @@ class Controller:
     def _advance(self, now: float) -> None:
         if not (self.serving or self.stateless_only):
             return
-        scheduler, outbox = self._scheduler, self._outbox
+        scheduler, outbox = self.scheduler, self._outbox
         unleased: tuple[HeldJob, ...] = ()
         while (job := scheduler.next_job(now)) is not None:
             step: HeldJob = job  # type: ignore[assignment]

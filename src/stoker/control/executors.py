@@ -1,6 +1,6 @@
 """What a local controller needs of the thing that it controls."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -12,6 +12,7 @@ from stoker.protocol.grace import Contact, Counted
 from stoker.protocol.outcomes import Result, Saved
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import BlobShares, Discard, Release, Run
+from stoker.protocol.succession import Estate, Yielded
 
 
 class ListedTokens(Struct):
@@ -169,6 +170,20 @@ class NodeSandboxes(Protocol):
 
     def partings(self) -> list[Parting]:
         """After `leave`: the saves that may not have committed."""
+
+    def bequeath(self) -> Estate:
+        """The node's new process takes over. This and the next two are for the old one."""
+
+    def must_serve(self, run: Run) -> bool:
+        """Whether this call needs the copy of its object that is here. If not, that is ended."""
+
+    def yield_objects(self, names: Collection[str]) -> list[Yielded]:
+        """End some of these that are idle, and list those of which nothing is left."""
+
+    def inherit(self, estate: Estate) -> None:
+        """The calls of its objects wait, and no release of theirs is answered, until `take`."""
+
+    def take(self, yielded: Yielded) -> None: ...
 
     def start(self, run: Run) -> None:
         """Enforces `run.timeout_s`. `run.instance` names the sandbox."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -25,12 +25,16 @@ from stoker.control.effects import (
 from stoker.control.executors import ListingEngine, ModelServer, NodeSandboxes
 from stoker.control.first_lists import FirstLists
 from stoker.control.owners import IN_TOUCH_S
+from stoker.control.replacing.line import Line
+from stoker.control.replacing.relay import Relay
 from stoker.control.switchboard import Switchboard
+from stoker.errors import ConfigError
 from stoker.ledger.batching import in_batches
 from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, LedgerUnavailable
 from stoker.ledger.retry import with_retries
 from stoker.membership import EnrolledNode, Membership
 from stoker.net.frames import PIECE_BYTES
+from stoker.net.interface import Receiver
 from stoker.policy import failsafe
 from stoker.protocol import stored
 from stoker.protocol.grace import Contact
@@ -62,6 +66,8 @@ REDRIVE_S = 2.0
 GATHER_S = 0.005
 """After a stream's first piece, the pieces of all streams leave together, at most this often. Each
 write wakes a host, which costs more than the pieces do. See journal/gateway-direct-calls.md."""
+READY_S = 30.0
+"""How long a process that is to replace another waits for that one's instances to serve here."""
 SURVEY_SLICE = 8
 """Controllers that are ticked in one turn of the loop. Each takes 20 to 250 us."""
 
@@ -85,7 +91,11 @@ class InstanceNode:
         self._failures: dict[str, asyncio.Future[Exception]] = {}
         """For each driver, the first error of a call on it."""
         self._alarms: dict[str, asyncio.TimerHandle] = {}
-        self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
+        self._membership = Membership(ctx.ledger, ctx.token, self._on_membership)
+        self._enrolling: asyncio.Task[None] | None = None
+        self.send: Callable[[str, Message], None] = lambda address, message: None
+        """It says nothing until it has the node's address."""
+        self.listens = asyncio.Event()
         self._first_lists = FirstLists(ctx, self._membership)
         self._fetching = Fetching(ctx, self._on_fetched, self.finished)
         self._changed: list[str] = []
@@ -98,13 +108,16 @@ class InstanceNode:
             ctx.cluster.shards,
             lambda instance: failsafe.scheduler(ctx.policy, instance, ctx.setting, ctx.errors),
             ctx.counters,
+            ctx.token,
         )
+        self.relay = Relay(self, sandboxes)
         self._added = open_engine and AddedEngines(
             ctx, self._membership, self.board, open_engine, self._drive
         )
 
-    async def run(self) -> None:
-        """Serve until cancelled."""
+    async def run(self, replaced: Line | None = None, serving: Collection[str] = ()) -> None:
+        """Serve until cancelled. It takes the place of the process at the end of `replaced`, once
+        the instances that are `serving` there do so here."""
         ctx = self._ctx
         self._loop = asyncio.get_running_loop()
         for config in ctx.node.instances:
@@ -114,7 +127,11 @@ class InstanceNode:
                 )
         async with asyncio.TaskGroup() as tasks:
             try:
-                await self._start(tasks)
+                self._start(tasks)
+                if replaced is None:
+                    await self._listen(self.serve, tasks)
+                else:
+                    tasks.create_task(self._replace(replaced, serving, tasks))
                 while True:
                     if self._added:
                         self._added.review(tasks)
@@ -131,7 +148,11 @@ class InstanceNode:
     async def drain(self) -> None:
         """While `run` goes on: finish what peers will take over, and save every directory."""
         self._stopping, now = True, self._loop.time
-        began_s, name = now(), self._ctx.node.name
+        began_s, name, relay = now(), self._ctx.node.name, self.relay
+        if successor := relay.successor:
+            await wait_while(lambda: not successor.is_owed_nothing, began_s + STOP_S)
+        if successor or not self.listens.is_set():
+            return
         self._membership.enrol_soon()
         await wait_while(lambda: name not in self._membership.leaving, began_s + NOTICE_S)
         known_s = now() + NOTICE_S
@@ -139,12 +160,17 @@ class InstanceNode:
         def is_worth_waiting() -> bool:
             pools = self._pools_with_heirs() if self._hears_a_host() else ()
             held = [it for it in self.board.controllers.values() if it.instance.pool in pools]
-            if held and (now() < known_s or any(True for it in held for _ in it.steps())):
+            earlier = relay.predecessor and relay.predecessor.steps
+            if held and (
+                now() < known_s or earlier or any(True for it in held for _ in it.steps())
+            ):
                 return True
             return SANDBOX_POOL in pools and bool(self._sandboxes and self._sandboxes.has_bindings)
 
         await wait_while(is_worth_waiting, began_s + CALLS_S)
         if self._sandboxes is not None:
+            self._refuse_bindings()
+            relay.leave()
             await wait_while(self._sandboxes.leave, began_s + SAVES_S)
             puts = [(each.key, stored.encode(each)) for each in self._sandboxes.partings()]
             with suppress(LedgerUnavailable):
@@ -154,6 +180,13 @@ class InstanceNode:
                     puts = puts[len(batch) :]
             if puts or self._sandboxes.leave():
                 log.error("some files that background programs wrote could not be saved in time")
+
+    def _refuse_bindings(self) -> None:
+        """A host that has yet to read that it stops would answer a release with a new binding."""
+        for name in self._sandbox_names:
+            self.board.controllers[name].refusing = True
+        self.board.survey(self._sandbox_names, self._loop.time())
+        self._report()
 
     def _hears_a_host(self) -> bool:
         since_s = self._loop.time() - IN_TOUCH_S
@@ -170,13 +203,54 @@ class InstanceNode:
             it.instance.pool for name, it in self.board.controllers.items() if name in added
         }
 
-    async def _start(self, tasks: asyncio.TaskGroup) -> None:
+    def _start(self, tasks: asyncio.TaskGroup) -> None:
         for name, engine in self._engines.items():
             tasks.create_task(self._drive(name, engine))
         if self._sandboxes is not None:
             tasks.create_task(self._sandboxes.run(self))
-        await self._ctx.endpoint.listen(self._receive)
-        tasks.create_task(self._membership.keep(self._member))
+
+    async def _listen(self, receiver: Receiver, tasks: asyncio.TaskGroup) -> None:
+        self.send = self._ctx.endpoint.send
+        await self._ctx.endpoint.listen(receiver)
+        self._enrolling = tasks.create_task(self._membership.keep(self._member))
+        self.listens.set()
+
+    @property
+    def serving(self) -> list[str]:
+        return [name for name, controller in self.board.controllers.items() if controller.serving]
+
+    @property
+    def may_be_replaced(self) -> bool:
+        return not self._stopping
+
+    async def _replace(self, line: Line, theirs: Collection[str], tasks: asyncio.TaskGroup) -> None:
+        membership, node = self._membership, self._ctx.node
+        await with_retries(membership.refresh)
+        placed = (name for name, it in membership.placements.items() if it.node == node.name)
+        wanted = {*placed, *(each.name for each in node.instances)}.intersection(theirs)
+        await wait_while(lambda: wanted.difference(self.serving), self._loop.time() + READY_S)
+        if lacking := sorted(wanted.difference(self.serving)):
+            why = " ".join(self._ctx.warnings.values())
+            raise ConfigError(
+                f"the running {node.name} is not replaced, because {', '.join(lacking)} would not "
+                f"serve in the new process. {why}".strip()
+            )
+        await self.relay.take_over(line)
+        await self._listen(self.relay.route, tasks)
+        self.board.survey([*self.board.controllers], self._loop.time())
+        self._report()
+        log.info("took over from the node's last process, which finishes its calls")
+        await self.relay.follow(line)
+
+    def hand_over(self, line: Line) -> Receiver:
+        """The caller frees the node's address in this same turn of the loop, gives the result all
+        that still arrives, and then waits for `relay.finish`."""
+        assert self._enrolling is not None
+        self._enrolling.cancel()
+        self.flush()
+        receiver = self.relay.hand_over(line)
+        self._on_membership()
+        return receiver
 
     def _add_driver(self, name: str, engine: ModelServer, tasks: asyncio.TaskGroup) -> EngineDriver:
         self._drivers[name] = EngineDriver(
@@ -184,7 +258,7 @@ class InstanceNode:
             engine,
             self.board,
             tasks,
-            self._flush,
+            self.flush,
             self._flush_soon,
             self._on_health,
             self._ctx,
@@ -211,7 +285,7 @@ class InstanceNode:
                 raise await failure
             finally:
                 self.board.remove(name, self._loop.time())
-                self._flush()
+                self.flush()
                 self._drivers.pop(name).stop()
                 if alarm := self._alarms.pop(name, None):
                     alarm.cancel()
@@ -242,6 +316,8 @@ class InstanceNode:
         membership = self._membership
         self._ctx.tenants.follow(membership.settings)
         self._first_lists.on_membership()
+        if self.relay.successor:  # It has no peers, and finishes even what has yet to start.
+            return self.board.on_membership((), ())
         self.board.on_membership(membership.members.values(), membership.leaving)
 
     def _on_health(self, name: str) -> None:
@@ -260,7 +336,7 @@ class InstanceNode:
 
     def _report(self) -> None:
         self.board.report(self._loop.time(), self._ctx.warnings.values(), self._runs_tools)
-        self._flush()
+        self.flush()
 
     async def _tick(self) -> None:
         if self._sandboxes is not None:
@@ -279,13 +355,13 @@ class InstanceNode:
                 self._report()  # It is the heartbeat too, so it cannot wait for many slow turns.
                 since_s = self._loop.time()
             self.board.survey(names[start : start + SURVEY_SLICE], self._loop.time())
-            self._flush()
+            self.flush()
         now = self._loop.time()
         for name, driver in self._drivers.items():
             self._guard(name, driver.tick, now)
         self._report()
 
-    def _receive(self, sender: str, message: Message) -> None:
+    def serve(self, sender: str, message: Message) -> None:
         if self._stopped:
             return
         if type(message) is Discard:
@@ -299,12 +375,12 @@ class InstanceNode:
                 driver.on_noted(message.key)
         elif type(message) is Contact:
             if self._sandboxes and message.node == self._ctx.incarnation:
-                self._ctx.endpoint.send(sender, self._sandboxes.count(message))
+                self.send(sender, self._sandboxes.count(message))
         else:
             if type(message) is Sync:
                 self._on_sync(message)
             self.board.on_message(sender, message, self._loop.time())
-            self._flush()
+            self.flush()
 
     def _on_sync(self, sync: Sync) -> None:
         if sync.membership is not None:
@@ -319,9 +395,9 @@ class InstanceNode:
 
     def _send_gathered(self) -> None:
         self._gathering, self._gathered_s = False, self._loop.time()
-        self._flush()
+        self.flush()
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         outbox, endpoint = self.board.outbox, self._ctx.endpoint
         while outbox and not self._stopped:
             effect = outbox.popleft()
@@ -331,7 +407,7 @@ class InstanceNode:
                 if effect.address == endpoint.address:
                     self.board.on_message(effect.address, effect.message, self._loop.time())
                 elif not self._is_on_its_way(effect):
-                    endpoint.send(effect.address, effect.message)
+                    self.send(effect.address, effect.message)
             elif type(effect) is StartJob:
                 (self._fetching.fetch if effect.run.work.files else self._start_job)(effect)
             elif type(effect) is AbortJob:
@@ -359,11 +435,13 @@ class InstanceNode:
             self._guard(job.run.instance, driver.start, job)
         elif type(job.run.work) is Invoke:
             assert self._sandboxes is not None
-            self._sandboxes.start(job.run)
+            successor = self.relay.successor
+            if not successor or successor.starts(job.run, self._loop.time()):
+                self._sandboxes.start(job.run)
 
     def _on_fetched(self, job: StartJob) -> None:
         self._start_job(job)
-        self._flush()
+        self.flush()
 
     def _send_texts(self, first: SendText) -> None:
         """It takes along those that follow it at once, so no piece is overtaken by its result."""
@@ -372,7 +450,7 @@ class InstanceNode:
             batches.setdefault(effect.address, []).append(effect.tokens)
             outbox.popleft()
         for address, pieces in batches.items():
-            self._ctx.endpoint.send(address, Texts(pieces))
+            self.send(address, Texts(pieces))
 
     def _is_on_its_way(self, send: SendMessage) -> bool:
         """Repeats of a large result would fill a slow link, and hold up the results behind them."""
@@ -394,30 +472,28 @@ class InstanceNode:
 
     def _on_alarm(self, instance: str) -> None:
         self.board.controllers[instance].on_alarm(self._loop.time())
-        self._flush()
+        self.flush()
 
     # SandboxListener
 
     def finished(self, run: Run, result: Result) -> None:
         self.board.controllers[run.instance].on_finished(run, result, self._loop.time())
-        self._flush()
+        self.flush()
 
     def shown(self, run: Run, text: str) -> None:
         self.board.controllers[run.instance].on_text(run, text)
-        self._flush()
+        self.flush()
 
     def needs_state(self, run: Run) -> None:
         self.board.controllers[run.instance].on_refused(run, Need, self._loop.time())
-        self._flush()
+        self.flush()
 
     def unbound(self, run: Run) -> None:
         self.board.controllers[run.instance].on_refused(run, Returned, self._loop.time())
-        self._flush()
+        self.flush()
 
     def released(
         self, instance: str, session: str, shard: int, fence: int, saved: tuple[Saved, ...]
     ) -> None:
         if owner := self.board.owners.addresses[shard]:
-            self._ctx.endpoint.send(
-                owner, Released(instance, self._ctx.incarnation, session, fence, saved)
-            )
+            self.send(owner, Released(instance, self._ctx.incarnation, session, fence, saved))

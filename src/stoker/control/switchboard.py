@@ -50,7 +50,10 @@ class Switchboard:
         shards: int,
         scheduler_for: Callable[[Instance], Scheduler],
         counters: Counter[str],
+        token: str = "",
     ) -> None:
+        """`token` names this process in its offers, if that is not the incarnation's first."""
+        self._token = token or incarnation
         self.outbox: Outbox = deque()
         self.owners = Owners(shards)
         self.controllers: dict[str, Controller] = {}
@@ -78,7 +81,7 @@ class Switchboard:
             old.retire(now)
         scheduler = self._scheduler_for(instance)
         controller = self.controllers[instance.name] = Controller(
-            instance, scheduler, self._incarnation, self.owners, self.outbox, self.counters
+            instance, scheduler, self._token, self.owners, self.outbox, self.counters
         )
         if self._published is not None:
             controller.on_directive(self._published.directive, now)
@@ -248,6 +251,11 @@ class Switchboard:
         for name, controller in self.controllers.items() if shards else ():
             steps = [step for step in controller.steps() if step.run.shard in shards]
             for step in reversed(steps):  # Or the queued would start as the running end.
+                controller.on_drop(Drop(name, step.key, step.run.shard, 0), now)
+
+    def drop_all(self, name: str, now: float) -> None:
+        if controller := self.controllers.get(name):
+            for step in reversed([*controller.steps()]):
                 controller.on_drop(Drop(name, step.key, step.run.shard, 0), now)
 
     def held(self) -> int:

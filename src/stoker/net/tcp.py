@@ -100,7 +100,7 @@ class TcpEndpoint:
         self._ticker: asyncio.TimerHandle | None = None
         self._warned_at: dict[str, float] = {}
         self._rested_at = 0.0
-        self._closed = False
+        self._closed = self._given_up = False
 
     async def listen(self, receiver: Receiver) -> None:
         self._receiver = receiver
@@ -149,6 +149,18 @@ class TcpEndpoint:
         with contextlib.suppress(OSError):
             await self._connect(peer)
         return bool(peer.links)
+
+    def give_up_address(self, receiver: Receiver) -> None:
+        """Let another process listen. `receiver` gets what still comes on the connections, which
+        fall silent, so that their peers soon prefer the other process's. Nothing is lost."""
+        self._receiver, self._given_up = receiver, True
+        if self._server:
+            self._server.close()
+        if self._ticker:
+            self._ticker.cancel()
+        for peer in self._peers.values():
+            if peer.dialler:
+                peer.dialler.cancel()
 
     async def close(self) -> None:
         self._flush()
@@ -235,7 +247,7 @@ class TcpEndpoint:
         if peer is None:
             loop = asyncio.get_running_loop()
             peer = self._peers[address] = _Peer(address, loop.time())
-            if self._ticker is None:
+            if self._ticker is None and not self._given_up:
                 self._ticker = loop.call_later(TICK_S, self._tick, loop.time())
         return peer
 
@@ -294,7 +306,7 @@ class TcpEndpoint:
             self._peers.pop(peer.address).route.close()
 
     def _dial_soon(self, peer: _Peer) -> None:
-        if peer.dialler is None:
+        if peer.dialler is None and not self._given_up:
             peer.dialler = asyncio.create_task(self._dial(peer))
 
     async def _dial(self, peer: _Peer) -> None:

@@ -20,6 +20,14 @@ class Grace:
         self._hosts: dict[str, _Host] = {}
         self._read = NEVER
 
+    @property
+    def counted(self) -> dict[str, float]:
+        return {name: host.heard_s for name, host in self._hosts.items()}
+
+    def inherit(self, counted: dict[str, float]) -> None:
+        """These hosts were told that they are counted, by the node's last process."""
+        self._hosts = {name: _Host(heard_s) for name, heard_s in counted.items()} | self._hosts
+
     def on_read(self, sent: Moment) -> None:
         """The ledger has answered a read of the revocations."""
         self._read, since_s = sent, sent.loop_s - CLOCK_MARGIN * COUNTED_S

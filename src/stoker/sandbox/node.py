@@ -3,7 +3,7 @@ runner."""
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from math import ceil, inf
 from typing import cast
@@ -17,6 +17,7 @@ from stoker.protocol.bindings import Binding, Parting, binding_key, revocations_
 from stoker.protocol.grace import Contact, Counted, Moment
 from stoker.protocol.outcomes import OK, Result, Retry, Saved, failed
 from stoker.protocol.steps import BlobShares, Discard, Invoke, Release, Run
+from stoker.protocol.succession import Estate, Yielded
 from stoker.sandbox.attaching import Storing
 from stoker.sandbox.directories import Directories, in_a_thread
 from stoker.sandbox.grace import NEVER, Grace
@@ -38,6 +39,10 @@ SWEEP_SESSIONS, SWEEP_GAP_S = 200, 0.02
 TIMEOUT_TICK_S = 0.02
 PAUSED_S = 1.0
 """A timeout that is noticed this late is blamed on the node and not on the tool."""
+YIELDS_AT_ONCE = 8
+"""How many idle objects a process that has been replaced ends at a time, before they are wanted."""
+KEPT_S = 60.0
+"""How long it keeps what a failed or cancelled call did, for a save. Hosts wait as long."""
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +63,7 @@ class SandboxNode:
         self._runner = runner
         self._directories = Directories(ctx, runner, offload, self._report, self._saved)
         self._storing = Storing(ctx, self._directories.save_room, self._finished)
-        self.state = SandboxState(ctx.incarnation, self._directories)
+        self.state = SandboxState(ctx.incarnation, self._directories, ctx.token)
         self._listener: SandboxListener | None = None
         self._now: Callable[[], float] = float
         self._reads_wanted = asyncio.Event()
@@ -70,6 +75,8 @@ class SandboxNode:
         self._stalls = Stalls()
         self._grace = Grace(ctx.cluster.lease_grace_s)
         self._lease_from = NEVER
+        self._ended_s = -inf
+        """When a call that keeps its failures last ended."""
         self._lease_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -130,12 +137,30 @@ class SandboxNode:
         self._flush_soon()
 
     def leave(self) -> bool:
-        is_saving = self.state.leave()
-        self._flush_soon()
-        return is_saving
+        is_leaving = self.state.leave()
+        self._flush()  # A host that is not told of a release must wait the lease out.
+        return is_leaving
 
     def partings(self) -> list[Parting]:
         return self.state.partings()
+
+    def bequeath(self) -> Estate:
+        return Estate(self.state.bequeath(), self._grace.counted)
+
+    def must_serve(self, run: Run) -> bool:
+        return self.state.must_serve(run)
+
+    def yield_objects(self, names: Collection[str]) -> list[Yielded]:
+        self._flush_soon()
+        return self.state.yield_objects(names, YIELDS_AT_ONCE, self._now() > self._ended_s + KEPT_S)
+
+    def inherit(self, estate: Estate) -> None:
+        self.state.inherit(estate.sessions)
+        self._grace.inherit(estate.counted_hosts)
+
+    def take(self, yielded: Yielded) -> None:
+        self.state.take(yielded)
+        self._flush_soon()
 
     def on_shares(self, shares: BlobShares) -> None:
         self._directories.save_room.shares = shares
@@ -185,11 +210,16 @@ class SandboxNode:
         (self._directories.ended if job.directory else self._report)(job, result)
 
     def _report(self, job: SandboxJob, result: Result) -> None:
-        if job.keeps and job.only_saves and job.verdict is None and result.status is not OK:
-            why, session = bytes(result.value).decode(), job.run.session
-            log.warning("a failed call of %s is undone, as it cannot be saved: %s", session, why)
+        if job.keeps:
+            self._note_kept(job, result)
         self.state.ended(job, result)
         self._flush_soon()
+
+    def _note_kept(self, job: SandboxJob, result: Result) -> None:
+        self._ended_s = self._now()
+        if job.only_saves and job.verdict is None and result.status is not OK:
+            why, session = bytes(result.value).decode(), job.run.session
+            log.warning("a failed call of %s is undone, as it cannot be saved: %s", session, why)
 
     def _stop_timing(self, job: SandboxJob) -> None:
         if job.due in self._due:

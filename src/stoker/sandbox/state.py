@@ -7,7 +7,7 @@ dead before the lease that it held at the revocation ends, which is what the hos
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
@@ -16,6 +16,7 @@ from stoker.limits import LEASE_S
 from stoker.protocol.bindings import Binding, Parting
 from stoker.protocol.outcomes import OK, UNDONE, Result, Retry, Saved, failed, manifest_in
 from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
+from stoker.protocol.succession import BoundSession, Yielded
 from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
 
 UNDOINGS_MAX = 3
@@ -47,7 +48,8 @@ class _Object:
     is_discarded: bool = False
     """Its agent has ended, so its files may serve another object of the session."""
     saving: bool = False
-    """It is doomed, and what its programs wrote after its last call is being saved first."""
+    """It is doomed, and what its programs wrote after its last call is being saved first. Or the
+    node's last process still has it."""
     forgetting: bool = False
     touched: bool = True
 
@@ -96,8 +98,9 @@ class BindingRead(NamedTuple):
 class SandboxState:
     """The shell takes from `notices` and `take_reads` after each event."""
 
-    def __init__(self, incarnation: str, runner: ObjectRunner) -> None:
-        self._incarnation = incarnation
+    def __init__(self, incarnation: str, runner: ObjectRunner, token: str = "") -> None:
+        """`token` names this process in its objects' versions, if the incarnation does not."""
+        self._incarnation, self._token = incarnation, token or incarnation
         self._runner = runner
         self._started = 0
         self._jobs: dict[tuple[str, str], SandboxJob] = {}
@@ -173,7 +176,7 @@ class SandboxState:
             if not stays and _has_failed(job):
                 held.undoings_left = 0  # It has undone its own work.
             if job.verdict is result and result.status is OK:
-                held.version = f"{self._incarnation}.{job.number}{result.state_version}"
+                held.version = f"{self._token}.{job.number}{result.state_version}"
                 result.state_version = held.version
                 session.saved.pop(target.object, None)  # The result has those files too.
             self._advance(session, target.object, held)
@@ -237,18 +240,81 @@ class SandboxState:
         self._kill_fence(session, message.fence, message.instance, message.saves)
 
     def leave(self) -> bool:
-        """Release every binding unasked. Returns whether some parting is not complete yet."""
-        is_saving = False
+        """Release every binding unasked. Returns whether some release is not complete yet."""
         for session in self._sessions.values():
             if (last := session.last) and last.fence > session.dead_to:
                 self._kill_fence(session, last.fence, last.instance, saves=True)
-            is_saving |= any(held.saving for held in session.objects.values())
-            is_saving |= bool(session.saved) and _dying(session)
-        return is_saving
+        return any(map(_dying, self._sessions.values()))
 
     def partings(self) -> list[Parting]:
         quiet = (it for it in self._sessions.values() if it.saved and not _dying(it))
         return [Parting(it.last, it.shard, (*it.saved.values(),)) for it in quiet if it.last]
+
+    # When a node is replaced in place, each object passes to the new process by itself.
+
+    def bequeath(self) -> list[BoundSession]:
+        for job in self._jobs.values():  # It may be waiting for a read of its binding.
+            if (target := job.invoke.target) and job.verdict is None:
+                self._object(self._sessions[job.run.session], target.object)
+        return [
+            BoundSession(it.id, it.shard, it.dead_to, it.last, it.saved, [*it.objects])
+            for it in self._sessions.values()
+        ]
+
+    def must_serve(self, run: Run) -> bool:
+        """It must if the object is busy, or if the call is to go on from one that did not count."""
+        target = run.work.target if isinstance(run.work, Invoke) else None
+        if target is None or (session := self._session_of.get(target.object)) is None:
+            return False
+        held = session.objects[target.object]
+        if held.job or held.next or (held.kept and _goes_on_from(held.kept, target)):
+            return True
+        self._end_if_idle(target.object, held)
+        return False
+
+    def yield_objects(self, names: Collection[str], at_once: int, ends_kept: bool) -> list[Yielded]:
+        """At most `at_once` are being ended unasked. Those that hold what a call did, which may
+        yet turn out not to count, stay until `ends_kept`."""
+        busy = {it.object for job in self._jobs.values() if (it := job.invoke.target)}
+        yielded, idle = list[Yielded](), list[tuple[str, _Object]]()
+        for name in names:
+            session = self._session_of.get(name)
+            held = session.objects[name] if session else _Object()
+            held.touched = True
+            if held.job or held.next or name in busy:
+                continue
+            if held.doomed:
+                at_once -= held.present
+            elif not held.present:
+                saved = session.saved.get(name) if session else None
+                yielded.append(Yielded(name, saved, held.order, held.save_order, held.saved_last))
+            elif ends_kept or not held.kept:
+                idle.append((name, held))
+        for name, held in idle[: max(at_once, 0)]:
+            self._end_if_idle(name, held)
+        return yielded
+
+    def _end_if_idle(self, object_id: str, held: _Object) -> None:
+        if not held.doomed:
+            self.evict(object_id, with_files=True)
+
+    def inherit(self, sessions: Iterable[BoundSession]) -> None:
+        for each in sessions:
+            session = self._session(each.id, each.shard)
+            session.dead_to, session.last, session.saved = each.dead_to, each.last, each.saved
+            for name in each.objects:
+                held = self._object(session, name)
+                held.doomed = held.saving = True
+
+    def take(self, yielded: Yielded) -> None:
+        session = self._session_of[name := yielded.object]
+        held = session.objects[name]
+        held.order, held.save_order = yielded.order, yielded.save_order
+        waiting, held.next, held.saved_last = held.next, None, yielded.saved_last
+        if waiting and waiting.verdict is None:
+            self._admit(session, waiting)  # Only now is it known whether it has been overtaken.
+        session.saved.pop(name, None)
+        self.saved(name, yielded.saved)
 
     @property
     def has_bindings(self) -> bool:

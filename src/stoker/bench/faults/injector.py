@@ -115,10 +115,14 @@ class Injector:
             await (asyncio.Event().wait() if for_s is None else asyncio.sleep(for_s))
         return victims
 
-    async def restart(self, cluster: LocalCluster, names: list[str]) -> None:
-        """SIGTERM each, start it again as soon as it has ended, and wait until all are ready."""
+    async def restart(self, cluster: LocalCluster, in_place: bool, names: list[str]) -> None:
+        """SIGTERM each, start it again as soon as it has ended, and wait until all are ready.
+        With `in_place`, nodes of instances are replaced instead."""
+        roles = {node.name: node.role for node in cluster.config.nodes}
 
         async def one(name: str) -> None:
+            if in_place and roles[name] == "instances":
+                return await cluster.replace(name)
             with self._keeping_down(name, cluster):
                 await cluster.stop(name)
 

@@ -248,8 +248,12 @@ class Fault(_ScenarioTable, kw_only=True):
     count: Positive = 1.0
     for_s: Amount | None = None
     """None: never undone."""
+    in_place: bool = False
+    """In a `deploy`, each node of instances is replaced in place, and not stopped first."""
 
     def __post_init__(self) -> None:
+        if self.in_place and self.do != "deploy":
+            raise ValueError("only `deploy` takes `in_place`")
         if (self.do in ("split", "deploy")) != (self.target is None):
             raise ValueError("`split` and `deploy` take no `target`, and other faults need one")
         if self.do == "deploy" and self.for_s is None:

@@ -165,7 +165,7 @@ class RealRun:
             return []
         assert self._cluster is not None
         if planned_fault.fault.do == "deploy":
-            restart = partial(self._injector.restart, self._cluster)
+            restart = partial(self._injector.restart, self._cluster, planned_fault.fault.in_place)
             return await deploy(self._layout.deployed(), restart, for_s or 0.0)
         if planned_fault.fault.do == "drain":
             operator = AsyncClient(self._cluster.urls, token=self._token or None, ssl=self._ssl())
@@ -180,5 +180,7 @@ class RealRun:
         roles |= {generator.process.pid: "load" for generator in self._generators}
         if not self._cluster:
             return roles | {os.getpid(): "router"}
-        config, children = self._cluster.config, self._cluster.children
-        return roles | {child.pid: role_of(name, config) for name, child in children.items()}
+        cluster = self._cluster
+        ending = (each for each in cluster.replaced if each[1].exit_code is None)
+        children = *cluster.children.items(), *ending
+        return roles | {child.pid: role_of(name, cluster.config) for name, child in children}

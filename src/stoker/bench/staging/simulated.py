@@ -24,6 +24,7 @@ from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
 from stoker.config import InstanceConfig, LedgerConfig
+from stoker.errors import ConfigError
 from stoker.standins.engine import IdleChats, StandinEngine
 from stoker.system import hugepages
 
@@ -63,6 +64,8 @@ async def simulate(
             return []
         if fault.do == "slow":
             return await slow(planned_fault, lambda index: engines[index].core, kit.setup, for_s)
+        if fault.in_place:
+            raise ConfigError("a deploy with `in_place` needs real processes")
         if fault.do == "deploy":
             return await deploy(layout.deployed(), restart, for_s or 0.0)
         if fault.do == "drain":

@@ -49,11 +49,13 @@ async def join(
     ledgers: Sequence[Ledger],
     warnings: dict[str, str],
     is_newcomer: bool = False,
+    *,
+    has_twin: bool = False,
 ) -> Joined:
     """Wait for the ledger of the nodes' cell. The others are needed only at its first start.
     Raises `ConfigError` if the nodes or a ledger belong to another cluster. Later trouble of that
-    kind goes in `warnings`."""
-    for node in nodes:  # One whose address is taken may be a stray, and must leave no trace.
+    kind goes in `warnings`. A process that `has_twin` is to replace the one at its address."""
+    for node in () if has_twin else nodes:  # One whose address is taken must leave no trace.
         check_free(node.name, node.address)
     marks, cell = [Mark(config, node.name) for node in nodes], nodes[0].cell
     by_cell = dict(zip(config.cells, ledgers, strict=True))

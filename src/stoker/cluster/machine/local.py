@@ -58,6 +58,7 @@ class LocalCluster:
         self.nodes = [node.name for node in config.nodes[: None if config.ledgers else 1]]
         self.children: dict[str, ChildProcess] = {}
         """The last start of each name, but for those stopped or killed through this object."""
+        self.replaced: list[tuple[str, ChildProcess]] = []
         self._env = env or {}
         self._written: ClusterConfig | None = None
         self.launches = dict(launches or {})
@@ -87,25 +88,48 @@ class LocalCluster:
         """Start these, or everything, unless it runs. A killed one comes back on its old data."""
         if self.members:
             find_etcd()
-        command = [sys.executable, "-P", "-m", "stoker", "node", str(self.config_path)]
-        command += [] if self.members else ["--embedded"]
+        for name in names or self.members + self.nodes:
+            if name not in self.children or self.children[name].exit_code is not None:
+                self.children[name] = self._spawn(name, *([] if self.members else ["--embedded"]))
+
+    def _spawn(self, name: str, *options: str) -> ChildProcess:
         if self.config != self._written:  # A restart must not undo an operator's edit of the file.
             write_config(self.config, self.config_path)
             self._written = copy.deepcopy(self.config)
-        for name in names or self.members + self.nodes:
-            if name not in self.children or self.children[name].exit_code is not None:
-                launch = self.launches.get(name, Launch())
-                self.children[name] = ChildProcess(
-                    [*command, name],
-                    self._logs / f"{name}.log",
-                    {**START_ENV, **os.environ, **HASH_SEED, **self._env, **launch.env},
-                    launch.prefix,
-                )
+        launch = self.launches.get(name, Launch())
+        return ChildProcess(
+            [sys.executable, "-P", "-m", "stoker", "node", str(self.config_path), *options, name],
+            self._logs / f"{name}.log",
+            {**START_ENV, **os.environ, **HASH_SEED, **self._env, **launch.env},
+            launch.prefix,
+        )
+
+    async def replace(self, name: str) -> None:
+        """Replace a node of instances in place. Its old process ends by itself, in `replaced`."""
+        from stoker.cluster.nodes.replacing import serving_pid
+
+        new = self._spawn(name, "--replace")
+        try:
+            while serving_pid(self.config, name) != new.pid:
+                if new.exit_code is not None:
+                    raise ConfigError(f"{name} has not been replaced:\n{new.log_tail()}")
+                await asyncio.sleep(_POLL_S)
+        except BaseException:
+            new.kill()
+            raise
+        self.replaced.append((name, self.children[name]))
+        self.children[name] = new
+
+    def _kill_replaced(self, *names: str) -> None:
+        for name, child in self.replaced:
+            if name in names:
+                child.kill()
 
     def kill(self, name: str) -> None:
         """SIGKILL it and its descendants."""
         if child := self.children.pop(name, None):
             child.kill()
+        self._kill_replaced(name)
 
     def signal(self, name: str, number: int) -> None:
         """Signal it and its descendants, as with SIGSTOP and SIGCONT."""
@@ -121,6 +145,7 @@ class LocalCluster:
         for wave, drain_s in (self.nodes, STOP_S), (self.members, 0.0):
             chosen = [name for name in wave if name in self.children and name in (names or wave)]
             await asyncio.gather(*(self.children.pop(name).stop(drain_s) for name in chosen))
+            self._kill_replaced(*chosen)
 
     def check(self) -> None:
         """Raise if a process has ended by itself."""

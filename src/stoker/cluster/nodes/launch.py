@@ -13,19 +13,31 @@ from stoker.system.shortages import outlast_shortages
 
 
 def run_named(
-    path: Path, name: str, embedded: bool = False, newcomer: Newcomer | None = None
+    path: Path,
+    name: str,
+    embedded: bool = False,
+    newcomer: Newcomer | None = None,
+    *,
+    replaces: bool = False,
+    detaches: bool = False,
 ) -> None:
-    """An embedded process runs every node."""
+    """An embedded process runs every node. The last two are `stoker node`'s options."""
     config = read_config(path, embedded)
     if newcomer:
         config = newcomer.added_to(config, name)
+    if replaces:
+        from stoker.cluster.nodes.replacing import check_replaceable, replace_in_background
+
+        check_replaceable(config, name)
+        if detaches:
+            return replace_in_background(config, name)
     logs.configure(name)
     check_machine(config, name, joins := newcomer is not None)
     if nodes := [node for node in config.nodes if embedded or node.name == name]:
         # A supervisor is spared these imports.
         from stoker.cluster.nodes.node import run_nodes
 
-        runtime.run(run_nodes(config, nodes, file=path, joins=joins))
+        runtime.run(run_nodes(config, nodes, file=path, joins=joins, replaces=replaces))
     else:
         ledger, member = find_member(config, name)
         folder, shards = Path(config.data) / name, config.shards // len(config.ledgers)

@@ -21,6 +21,7 @@ from stoker.cluster.data.rights import recall_rights
 from stoker.cluster.data.shape import until_answered
 from stoker.cluster.nodes.mounts import Mounts
 from stoker.cluster.nodes.private import fail_if_replaced, private_folders
+from stoker.cluster.nodes.replacing import Running, find_running, serve_until_replaced
 from stoker.cluster.nodes.runtime import SIGNALLED_TWICE
 from stoker.cluster.nodes.vetting import NodeVetting
 from stoker.config import SANDBOX_POOL, ClusterConfig, LedgerConfig, NodeConfig
@@ -29,6 +30,7 @@ from stoker.control.executors import NodeSandboxes
 from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
 from stoker.engines import open_engine
+from stoker.errors import ConfigError
 from stoker.gateway import agent as gateway_agent
 from stoker.gateway.ids import SPARES_KEY
 from stoker.gateway.routes import mount
@@ -59,11 +61,14 @@ async def run_nodes(
     on_ready: Callable[[], None] = lambda: None,
     file: Path | None = None,
     joins: bool = False,
+    replaces: bool = False,
 ) -> None:
     """Run until cancelled, then drain. If any part fails they all stop, and the process should end.
 
     `on_ready` is called once every node has its own copy of the app, whose files may then change.
     With `joins`, the other nodes' files do not list these.
+    With `replaces`, its one node takes the place of the process that runs that now. It also
+    returns once it has been replaced itself.
     """
     hidden = private_folders(config, file) if any(map(_has_workers, nodes)) else ()
     async with (
@@ -82,7 +87,11 @@ async def run_nodes(
             it.name: await _load_app(config, it, hidden, stack) for it in nodes if it.role == "host"
         }
         warnings: dict[str, str] = {}
-        cluster, founders = await join(config, nodes, ledgers, warnings, joins)
+        if running := await find_running(config, nodes[0]) if replaces else None:
+            stack.callback(running.line.close)
+        cluster, founders = await join(
+            config, nodes, ledgers, warnings, joins, has_twin=bool(running)
+        )
         identity = await until_answered(partial(read_key, ledger, IDENTITY_KEY)) or b""
         for other in (each for each in ledgers if each is not ledger):
             await other.close()
@@ -93,19 +102,22 @@ async def run_nodes(
         await with_retries(membership.refresh)  # No node may accept a token that has been revoked.
         with_app: list[Host | NodeSandboxes] = []
         draining: list[Host | InstanceNode] = []
+        replaced = asyncio.Event()
         for node in nodes:
             endpoint = TcpEndpoint(node.address, config.tls, cluster, cell)
             if node is nodes[0]:  # It speaks for the ledger, which the process's nodes share.
                 endpoint.warnings = warnings
             stack.push_async_callback(endpoint.close)
             incarnation = f"{node.name}.{secrets.token_hex(6)}"
+            if running and running.welcome.cluster != endpoint.cluster:
+                raise ConfigError(f"the running {node.name} belongs to another cluster or cell")
             policy = load_policy(config.policy)
             departures = Departures(config, node.name, cluster)
             tasks.create_task(departures.keep_saving())
             ctx = NodeContext(
                 config.of_cell(cell),
                 node,
-                incarnation,
+                running.welcome.incarnation if running else incarnation,
                 endpoint,
                 ledger,
                 policy,
@@ -116,6 +128,7 @@ async def run_nodes(
                 pending_mounts=mounts.pending if mounts else None,
                 founders=founders,
                 joined=joins,
+                process=incarnation.removeprefix(node.name) if running else "",
                 vetting=NodeVetting(config, ledger),
                 other_hosts=config.hosts_beyond(cell),
                 open_ledger=partial(_open_other_cell, config, identity),
@@ -127,9 +140,14 @@ async def run_nodes(
                 note.follow(ctx.tenants)
                 tasks.create_task(note.keep_saving())
             ctx.tenants.follow(membership.settings)
-            if part := _start(ctx, apps.get(node.name), tasks, stack, draining):
+            part: Host | NodeSandboxes | None
+            if len(nodes) == 1 and node.role == "instances":
+                part = _start_replaceable(ctx, running, replaced, tasks, stack, draining)
+            else:
+                part = _start(ctx, apps.get(node.name), tasks, stack, draining)
+            if part:
                 with_app.append(part)
-            log.debug("started", extra={"incarnation": incarnation, "address": node.address})
+            log.debug("started", extra={"incarnation": ctx.incarnation, "address": node.address})
         hosts = [part for part in with_app if isinstance(part, Host)]
         chore = tasks.create_task(collect_garbage(lambda: sum(host.work for host in hosts)))
         tasks.create_task(keep_on_huge_pages())
@@ -140,10 +158,12 @@ async def run_nodes(
             tasks.create_task(seal_old_values(ledger))
             tasks.create_task(keep_settling(ledger, partial(_other_cells, config, identity, cell)))
         try:
-            await asyncio.Event().wait()
-        finally:
+            await replaced.wait()
+        except asyncio.CancelledError:
             if not (chore.cancelling() or chore.done()):  # Or else a part has failed.
                 await _drain(draining)
+            raise
+        raise asyncio.CancelledError  # It ends as at a signal.
 
 
 async def _drain(nodes: list[Host | InstanceNode]) -> None:
@@ -210,17 +230,49 @@ def _start(
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())
     else:
-        models = [each for each in ctx.node.instances if each.pool != SANDBOX_POOL]
-        engines = {each.name: open_engine(each) for each in models}
-        for engine in engines.values():
-            stack.push_async_callback(engine.close)
-        sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
-        draining.append(instances := InstanceNode(ctx, engines, sandboxes, open_engine))
+        instances, sandboxes = _open_instances(ctx, stack)
+        draining.append(instances)
         tasks.create_task(instances.run())
+    tasks.create_task(_serve_http(ctx, host, sandboxes))
+    return host or sandboxes
+
+
+def _start_replaceable(
+    ctx: NodeContext,
+    running: Running | None,
+    replaced: asyncio.Event,
+    tasks: asyncio.TaskGroup,
+    stack: contextlib.AsyncExitStack,
+    draining: list[Host | InstanceNode],
+) -> NodeSandboxes | None:
+    """As `_start`, for a node of instances that has its process to itself."""
+    instances, sandboxes = _open_instances(ctx, stack)
+    draining.append(instances)
+    tasks.create_task(
+        instances.run(running.line, running.welcome.serving) if running else instances.run()
+    )
+
+    async def until_replaced() -> None:
+        await serve_until_replaced(ctx, instances, partial(_serve_http, ctx, None, sandboxes))
+        replaced.set()
+
+    tasks.create_task(until_replaced())
+    return sandboxes
+
+
+def _open_instances(
+    ctx: NodeContext, stack: contextlib.AsyncExitStack
+) -> tuple[InstanceNode, NodeSandboxes | None]:
+    models = [each for each in ctx.node.instances if each.pool != SANDBOX_POOL]
+    engines = {each.name: open_engine(each) for each in models}
+    for engine in engines.values():
+        stack.push_async_callback(engine.close)
+    sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
+    return InstanceNode(ctx, engines, sandboxes, open_engine), sandboxes
+
+
+async def _serve_http(ctx: NodeContext, host: Host | None, sandboxes: NodeSandboxes | None) -> None:
     if ctx.node.http:
         mounts = [partial(mount, direct=host.direct)] if host else []
         shards = host.shards if host else ()
-        tasks.create_task(
-            serve(ctx, host, mounts, shards, lambda: sandboxes is None or sandboxes.ready)
-        )
-    return host or sandboxes
+        await serve(ctx, host, mounts, shards, lambda: sandboxes is None or sandboxes.ready)

@@ -77,6 +77,8 @@ class Heartbeat(Struct, array_like=True):
     gauge: Gauge | None = None
     viewed_at: float = 0.0
     """When the cell last had a viewer of live text, as far as it knows."""
+    rolled_back: int = 0
+    """The serial of an adoption whose version this node has had, and has been started without."""
 
 
 @dataclass(slots=True)

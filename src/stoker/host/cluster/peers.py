@@ -61,7 +61,7 @@ class Peers:
         self._own = own
         self._membership = membership
         self._versions, self._budget = versions, budget
-        self._adopted = Adoption()
+        self._adopted, self._rolled_back = Adoption(), 0
         self._heartbeats_cut_off = self._heartbeats_behind = 0
         self._now = asyncio.get_running_loop().time
         self._clock = ClusterClock(ctx.node.name, self._now(), ctx.wall())
@@ -142,6 +142,7 @@ class Peers:
         if not monitor.count and (earlier := await monitor.last_heartbeat()):
             self._adopted = max(self._adopted, earlier.adopted)
             self.viewed_at = max(self.viewed_at, earlier.viewed_at)
+            self._rolled_back = adoption.rolled_back(earlier, self._versions)
         asked_s, reads = self._now(), [read, Range.prefix(CLOCKS), Range.key(VERSION)]
         try:
             found, clocks, membership = await monitor.send(self._describe(), reads)
@@ -179,7 +180,7 @@ class Peers:
         heartbeat.weight, heartbeat.lag_s = self._asks_for(), self._weight.lag_s
         heartbeat.gauge = self._budget.gauge
         heartbeat.standby, heartbeat.offered = self.standby()
-        heartbeat.viewed_at = self.viewed_at
+        heartbeat.viewed_at, heartbeat.rolled_back = self.viewed_at, self._rolled_back
         return heartbeat
 
     def _warn(self, topic: str, text: str) -> None:

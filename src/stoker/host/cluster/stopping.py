@@ -39,5 +39,8 @@ class Stopping:
         await wait_while(is_needed, self._ends_s)
 
     def _has_heir(self) -> bool:
-        weights = self._peers.candidates()
+        """In a rollback, the others count only once its own heartbeat shows that it drains."""
+        own, weights = self._peers.hosts.get(self._incarnation), self._peers.candidates()
+        if own and not own.draining and self._peers.others():
+            return True
         return any(weight for name, weight in weights.items() if name != self._incarnation)

@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-WAIT_S_MAX = 60.0
-"""After this the shard goes whether or not its heir is ready."""
+WAIT_S_MAX, SLOW_WAIT_S_MAX = 60.0, 4.0
+"""After this the shard goes whether or not its heir is ready. The second is for an owner that is
+short of CPU or memory, whose sessions are late meanwhile."""
 
 
 class Offer(NamedTuple):

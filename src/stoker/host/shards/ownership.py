@@ -209,7 +209,8 @@ class Ownership:
                 order.remove(busiest := max(order, key=self._holder.most_steps))
                 order.insert(0, busiest)
             allowed = self._sessions_allowed(lacks, slow)
-            self._give(order[-surplus:], allowed, lacks if allowed < inf and not slow else {})
+            wait_s = offers.SLOW_WAIT_S_MAX if slow else offers.WAIT_S_MAX
+            self._give(order[-surplus:], allowed, lacks if allowed < inf else {}, wait_s)
         # A head that names us but that we do not hold is a takeover whose answer was lost.
         heirs = self._heirs(orphans, lacks)
         wanted = mine.union(placement.share_out(orphans, heirs, lacks, me))
@@ -246,15 +247,17 @@ class Ownership:
             return inf
         return due * SESSIONS_AN_HEIR * max(sum(count > 0 for count in lacks.values()), 1)
 
-    def _give(self, shards: list[int], sessions_allowed: float, heirs: dict[str, int]) -> None:
+    def _give(
+        self, shards: list[int], sessions_allowed: float, heirs: dict[str, int], wait_s: float
+    ) -> None:
         """Those with no working session go at once. Any that fall quiet later wait for a round, or
         a trickle of them would never leave the calm that the others need. The others are first
-        offered to the `heirs`, each of which lacks so many shards."""
+        offered to the `heirs`, each of which lacks so many shards, and has `wait_s` for that."""
         if self._in_rounds and not sessions_allowed:
             return
         if heirs and not self._offers:
             self._offer(shards, ROUNDS_OFFERED * sessions_allowed, heirs)
-        unready = {it.heir for n, it in self._offers.items() if not self._is_ready(n, it)}
+        unready = {it.heir for n, it in self._offers.items() if not self._is_ready(n, it, wait_s)}
         for shard in reversed(shards):
             if sessions := self._holder.working_sessions(shard):
                 offer = self._offers.get(shard)
@@ -274,11 +277,11 @@ class Ownership:
                 sessions -= count
         self._standbys.offer(self._offers)
 
-    def _is_ready(self, shard: int, offer: offers.Offer) -> bool:
+    def _is_ready(self, shard: int, offer: offers.Offer, wait_s: float) -> bool:
         """Its heir has the copies, and the other hosts know that they are to leave it alone."""
         standbys = self._standbys
         is_known = shard in self._peers.hosts[offer.heir].offered or not standbys.heir_of(shard)
-        is_overdue = self._now() > offer.made_s + offers.WAIT_S_MAX
+        is_overdue = self._now() > offer.made_s + wait_s
         return is_overdue or (is_known and standbys.is_ready(shard))
 
     async def _take(self, heads: Heads, shards: Collection[int]) -> None:

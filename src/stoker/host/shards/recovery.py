@@ -62,6 +62,9 @@ class Recovery:
         self.read = asyncio.Event()
         """All its rows and its backlog are known, or else its `damage`."""
         self.replayed = asyncio.Event()
+        self.warm, self.warm_s, self.cold = 0, 0.0, 0
+        """For the log: how many sessions had a copy, when the last of them went on, and how many
+        working ones had none."""
 
     async def still_owns(self) -> bool:
         (((_, value),),) = await self.ledger.read([Range.key(head_key(self.shard.number))])
@@ -277,6 +280,8 @@ class Replayer:
             self._queue.add(shard, shard.backlog, [id])
             return 0
         self._rt.counters["copies_used"] += 1
+        self._shards[shard].warm += 1
+        self._shards[shard].warm_s = self._rt.now()
         shard.backlog.add_copy(id, copy)
         self._rt.handle(Recovered(shard.state, id, copy.history, found.row, found.tail))
         self._rt.handle(Replay(shard.sessions[id], whole=True))
@@ -296,6 +301,9 @@ class Replayer:
                 self._rt.budget.release(room)
         if shard.owned:
             self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail, replies))
+            if shard.sessions[id].turn is not None:
+                self._rt.counters["copies_lacking"] += 1
+                self._shards[shard].cold += 1
             yield self._replay(shard, shard.sessions[id])
 
     def _replay(self, shard: Shard, session: SessionState) -> int:

@@ -132,8 +132,11 @@ class Takeovers:
             for each in taken:
                 await each.replayed.wait()
             logger.info(
-                "read %d shards in %.1f s, and had resumed their %d sessions after %.1f s",
+                "read %d shards in %.2f s, and had resumed their %d sessions after %.2f s. "
+                "%d went on from copies, the last after %.2f s, and %d working ones were replayed",
                 len(taken), read_s, count, self._rt.now() - began_s,
+                sum(it.warm for it in taken), max(began_s, *(it.warm_s for it in taken)) - began_s,
+                sum(it.cold for it in taken),
             )  # fmt: skip
 
     async def _read(

@@ -1,0 +1,39 @@
+# Replacing a node in place
+
+## The problem
+
+A rolling deploy under `production-mixed` made an agent wait 29 s, and ran 378 steps twice. I traced one of 120 sessions, in which 114 waits were over 4 s:
+
+| Wait | Cause |
+|---|---|
+| Up to 20 s, before a method | A session's objects share one sandbox. Five agents that each spend four fifths of their time in a method are never all idle, so four must wait for the longest call |
+| 6.5 s more | The node gave up its last calls at 20 s, and exited before their processes had died. So it never said `Released`, and hosts waited out its silence and its lease |
+| Up to 115 s of work | A call that outlasted the drain began again |
+| Short steps of 59x, on 36 VMs | A node with model servers took no call for 20 s and then had to start, so a tenth of a full fleet was always away |
+
+## The limit
+
+"A stateful session is served by at most one instance at a time." So if a sandbox goes away, each of its sessions must wait for its longest call, or lose that call. With calls of 14 s at the median and 1% over 90 s, no drain can come near 0.3 s. The limit is zero only if the sandbox does not go away.
+
+## The options
+
+| Design | Why not, or what it costs |
+|---|---|
+| A binding for each object or agent | It breaks that promise, and calls would still be cut off at 20 s |
+| A longer drain that holds nothing back, so that sessions leave between turns | A turn lasts 400 s, and the sandbox is out of use for as long |
+| A peer node feeds the model servers meanwhile | It does nothing for sandboxes. Hosts would need two controllers for one server, and the peer needs its address and key |
+| Go on with a cut reply from its tokens | That is exact only in plain text, and needs its context computed again |
+| Load the new app into new workers, under the same process | The simplest. But it cannot change Stoker's release, the file or the certificates |
+| **A new process takes the node's address and incarnation, and the old one finishes behind it** | Chosen. Hosts need no change. It needs the same machine, and memory for two |
+
+## The design
+
+The two talk over a socket in the node's folder. `control/replacing/` has both sides, and `cluster/nodes/replacing.py` how they meet.
+
+1. The new process loads the app, gets its own lease and probes its servers, and says nothing to any node. So a release that cannot start changes nothing.
+2. The old one closes its port and lists its steps and objects. Its connections fall silent, and it passes on what still comes by them, so no message is lost. A lost `Run` would have cost 2 s.
+3. The new one passes on what concerns those steps and objects, and answers each `Sync` for both. Its schedulers leave the old calls their slots.
+4. An object passes over by itself, once it is idle, saved and dead. Until then the new process treats it as one of its own that is still saving. So the existing rules make its next call wait, and hold back the session's `Released`.
+5. Only a call that needs the old copy runs in the old process, such as the save after a cancelled call.
+
+Both read the same revocations under leases of their own, so promise 3 needs no new argument. If the old process dies with objects, they wait out a lease. The new one also inherits which hosts were told that they [count for the grace](../src/stoker/protocol/grace.py). Without that, it could have extended its lease without the word of a host that believed it had a say.
