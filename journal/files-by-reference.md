@@ -32,6 +32,8 @@ I weighed two other fixes, and built neither. To keep the old bytes under a seco
 
 **The gateway has no references.** Its client sends every image with every request, and an unkeyed request is stored nowhere. So its limit simply rose to what one frame carries.
 
+**A request with a key has the same limit.** I expected to have to turn its pictures into files. But it was already stored in parts of 1 MiB, and only as far as the agent lacked it, so its limit of 16 MiB protected nothing. One trap remained: the agent sheds its history at 32 MiB, after which the client's next request is stored whole. A longer chat would have been stored again at every turn, so that threshold now grows with the chat.
+
 ## Figures
 
 These are single runs of real processes, on four cores of a busy machine, with a model that answers at once.
@@ -44,9 +46,17 @@ These are single runs of real processes, on four cores of a busy machine, with a
 
 The time grows because the server is sent every image again, which is 80 MB at the 40th.
 
+`benchmarks/screenshots.py` later ran all three ways on a replicated cluster, with pictures of 1.5 MB as base64. It checks each answer against a digest of every picture, and kills both hosts after turn 30. This is one run on three cores:
+
+| Seconds | Turn 10 | Turn 31 | Turn 40 |
+|---|---|---|---|
+| An agent, with `stoker.File` | 0.11 | 0.37 | 0.41 |
+| The gateway | 0.12 | 0.73 | 0.48 |
+| The gateway, with keys | 0.27 | 1.00 | 0.92 |
+
 ## What is left
 
-- A gateway request with an idempotency key is a stored message, and may have only 16 MiB. Its images could become files.
+- A gateway request with an idempotency key keeps its pictures in its session's journal, so a takeover replays them.
 - A result that an agent reads is still in its journal, which may have 256 MiB. A replay needs it, so that limit also bounds the time to wake.
 - The policy sizes a prompt by its bytes, which leave its files out. It learns the true size from the first reply.
 - A framework's own image types are not turned into files, and an MCP tool's images are still not shown.

@@ -26,7 +26,7 @@ UPLOAD_BYTES_MAX = 2 << 30
 """One uploaded file."""
 FRAME_BYTES_MAX = 64 * MIB
 DIRECT_REQUEST_BYTES_MAX = FRAME_BYTES_MAX - 2 * MIB
-"""A gateway request with no idempotency key, which is sent on in one frame and never stored."""
+"""A gateway request, which goes to its model's node in one frame."""
 CHAT_FILES_BYTES_MAX = 96 * MIB
 """All the files that one request to a model names."""
 CALL_FILES_MAX, CALL_FILES_BYTES_MAX = 100, 30 * MIB

@@ -14,6 +14,7 @@ from stoker.gateway.relay import RequestRelay
 from stoker.host.core.direct import UNSERVED_S
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
+from stoker.protocol.outcomes import OK, Result, Timing
 from tests.gateway.rig import asker, cluster
 from tests.host.rig import Parrot, reach
 
@@ -328,3 +329,28 @@ def test_a_keyed_request_ends_while_there_is_no_server():
         assert (await asyncio.wait_for(asking, UNSERVED_S)).kind == "Unavailable"
 
     run(scenario)
+
+
+def test_a_chat_that_is_longer_than_the_usual_history_is_not_stored_at_every_turn(monkeypatch):
+    monkeypatch.setattr(agent, "HISTORY_BYTES", 32_000)
+    monkeypatch.setattr(agent, "LONG_CHAT_BYTES", 16_000)
+    stored, add = [], agent._RequestLines.add
+    monkeypatch.setattr(
+        agent._RequestLines, "add", lambda *it: stored.append(add(*it)) or stored[-1]
+    )
+
+    async def main():
+        async with cluster(Brief) as running:
+            ask, messages = asker(running), []
+            for turn in range(40):
+                messages.append({"role": "user", "content": f"{turn:1500}"})
+                messages.append((await ask({"messages": messages}, f"k{turn}")).message)
+
+    class Brief(Parrot):
+        async def complete(self, completion):
+            return Result(
+                OK, b'{"role":"assistant","content":"Seen."}', Timing(), finish_reason="stop"
+            )
+
+    sim.run(main())
+    assert sum(stored) < 3 * 40 * 1500

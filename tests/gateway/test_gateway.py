@@ -255,10 +255,11 @@ async def test_bad_requests_are_named_and_harm_nothing(gateway, keyed):
     assert set(mock.chats[-1]) & {"priority", "cache_salt", "rid", "temperature"} == {"temperature"}
 
 
-async def test_forty_screenshots_are_answered(gateway):
+@pytest.mark.parametrize("keyed", [False, True])
+async def test_forty_screenshots_are_answered(gateway, keyed):
     shot = {"type": "image_url", "image_url": {"url": "data:image/png;base64," + "A" * 1_500_000}}
     messages = [user([shot])] * 40
-    async with mocked() as mock, gateway(mock.url, keyed=False) as cluster:
+    async with mocked() as mock, gateway(mock.url, keyed=keyed) as cluster:
         await create(cluster.client("s"), *messages)
         with pytest.raises(openai.APIStatusError, match="limit of 62 MiB"):
             await create(cluster.client("s"), *messages, *messages[:4])

@@ -2,14 +2,12 @@
 
 import asyncio
 
-import msgspec
 import pytest
 
 from stoker import sim
 from stoker.config import InstanceConfig
-from stoker.errors import Refused, TooLarge
+from stoker.errors import Refused
 from stoker.gateway import agent, calls
-from stoker.gateway.bodies import read_request
 from tests.gateway import test_busy_sessions as keyed
 from tests.gateway import test_direct as unkeyed
 from tests.gateway.rig import asker
@@ -58,10 +56,3 @@ def test_a_conversation_with_a_session_for_each_key_stays_in_one_cell():
     servers, messages = set(), []
     sim.run(main())
     assert len(servers) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=TooLarge, reason="it is stored as one message")
-def test_a_request_with_a_key_may_have_twelve_screenshots():
-    shot = {"type": "image_url", "image_url": {"url": "data:image/png;base64," + "A" * 1_500_000}}
-    body = {"model": "model", "messages": [{"role": "user", "content": [shot]}] * 12}
-    read_request(msgspec.json.encode(body), keyed=True)

@@ -34,6 +34,9 @@ OPTIONS_MAX = 64
 HISTORY_BYTES = 32 * MIB
 HISTORY_CALLS = 2048
 """Past either of these the agent sheds its history, as soon as no request is under way."""
+LONG_CHAT_BYTES = 16 * MIB
+"""A chat is stored again after each shedding, so a longer one raises those limits in proportion.
+No earlier release took one."""
 ORDER_BYTES = 1000
 """About what an order's records take, apart from its text and its reply."""
 PAUSE_SHARE = 1 / 60
@@ -76,7 +79,7 @@ class _RequestHandler:
         self.taken = 0
         self.full: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """Fails if a notice cannot be stored. The agent then ends, so that no client waits on."""
-        self._taken_bytes = 0
+        self._taken_bytes = self._longest_chat = 0
         self._threads = Threads(seed=xxh3_64_intdigest(verbs.info().tenant.encode()))
         """With a seed for each tenant, a chat is never sent to a server because another tenant's
         began alike there, which its timeline would show."""
@@ -92,7 +95,8 @@ class _RequestHandler:
 
     @property
     def may_shed(self) -> bool:
-        return not self.calls.futures and self.weight >= (OVERDUE if self._texts else 1)
+        enough = OVERDUE if self._texts else max(1, self._longest_chat / LONG_CHAT_BYTES)
+        return not self.calls.futures and self.weight >= enough
 
     @property
     def reads(self) -> bool:
@@ -174,6 +178,7 @@ class _RequestHandler:
         whole = next(reversed(request.digests.values()))
         thread = self._threads.take(request.pool, request.thread, base, whole, replied)
         self._begin(request, thread, lines, request.digests, options)
+        self._longest_chat = max(self._longest_chat, sum(map(len, thread.messages)))
 
     def _take_old_request(self, ask: Ask) -> None:
         """Stored sessions replay through this, so what it decides must never change."""

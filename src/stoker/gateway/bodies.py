@@ -16,7 +16,7 @@ from stoker.gateway.fields import PASSED_ON_BY_0_3, options_of, session_in
 from stoker.gateway.media import check_parts
 from stoker.gateway.orders import chain, digest_of
 from stoker.gateway.outlines import Outline, Stub, cuts_in
-from stoker.limits import DIRECT_REQUEST_BYTES_MAX, VALUE_BYTES_MAX
+from stoker.limits import DIRECT_REQUEST_BYTES_MAX
 
 MESSAGES_MAX = 50_000
 """Each message costs the host about a microsecond, in which it can do nothing else."""
@@ -92,8 +92,8 @@ def read_request(
         list(map(_encode, known.messages)), replies, users[-1] if users else 0, session,
         _encode(notes), fingerprint,
     )  # fmt: skip
-    if chat.size > (most := VALUE_BYTES_MAX if keyed else DIRECT_REQUEST_BYTES_MAX):
-        raise too_large(_WHAT, most)
+    if chat.size > DIRECT_REQUEST_BYTES_MAX:
+        raise too_large(_WHAT, DIRECT_REQUEST_BYTES_MAX)
     if stub and stub.list_name:
         # With no translation, each item is a message.
         marks = marks or Landmarks([(n + 1, n + 1) for n in replies if n + 1 < len(chat.messages)])

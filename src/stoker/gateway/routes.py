@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from stoker.api.access import CALLER
-from stoker.api.exchange import BODY_BYTES_MAX, ERROR_SHAPES, parse, read_body, release_body, reply
+from stoker.api.exchange import ERROR_SHAPES, parse, read_body, release_body, reply
 from stoker.api.routes import SESSIONS
 from stoker.context import NodeContext
 from stoker.errors import NotFound, StokerError
@@ -103,7 +103,7 @@ class _Gateway:
         def read(json: bytes, stub: Stub | None) -> Awaitable[ChatRequest]:
             return parse(request, read_request, json, request.path, keyed, shared, self._urls, stub)
 
-        body = await read_body(request, most=BODY_BYTES_MAX if keyed else DIRECT_REQUEST_BYTES_MAX)
+        body = await read_body(request, most=DIRECT_REQUEST_BYTES_MAX)
         api, shared = APIS[request.path], len(self._tenants) > 1
         if keyed or not api.list_name:  # A key's fingerprint is made of every decoded message.
             return await read(body, None)

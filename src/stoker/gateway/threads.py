@@ -23,6 +23,7 @@ class EncodedChat(Chat):
     def add_encoded(self, messages: list[bytes]) -> None:
         log = self._log
         log.pairs_calls = False  # A client's messages reach the server as they are.
+        log.is_a_requests = True
 
         def add(_: object = None) -> None:
             log.state.transcript.extend(messages)

@@ -44,8 +44,8 @@ class ChatLog:
     """Messages past `count` belong to a call that has not settled."""
 
     __slots__ = (
-        "__weakref__", "count", "has_calls", "is_a_frameworks", "marks", "named", "open_calls",
-        "pairs_calls", "shared", "source", "state", "unread",
+        "__weakref__", "count", "has_calls", "is_a_frameworks", "is_a_requests", "marks", "named",
+        "open_calls", "pairs_calls", "shared", "source", "state", "unread",
     )  # fmt: skip
 
     def __init__(self, state: ChatState, pairs_calls: bool) -> None:
@@ -59,6 +59,8 @@ class ChatLog:
         """Like the transcript's digests, but with each prompt's mark. None until there is one."""
         self.is_a_frameworks = False
         """Its prompts are known only by their words."""
+        self.is_a_requests = False
+        """It is the gateway's, which has its own limit on size."""
         self.source: ChatLog | None = None
         """What it is a copy of, until that has settled its calls and handed over its messages."""
         self.unread: list[Future[Any]] = []
@@ -143,7 +145,7 @@ class ChatLog:
 
     def _extend(self, messages: list[bytes]) -> None:
         size = self.state.transcript.sizes[-1] + sum(map(len, messages))
-        if size > CHAT_BYTES_MAX:
+        if size > CHAT_BYTES_MAX and not self.is_a_requests:
             raise TooLarge(f"the chat is {size:,} bytes; CHAT_BYTES_MAX is {CHAT_BYTES_MAX:,}")
         for message in messages:
             self.append(message)
