@@ -43,12 +43,12 @@ $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
 # Of the `bench` extra, the demo does not need the peers' routers.
-.venv/.stoker: pyproject.toml src/stoker/engines/_repeats.c | $(BIN)/pip
+.venv/.stoker: pyproject.toml $(wildcard src/stoker/*/*.c) | $(BIN)/pip
 	@echo "Installing Stoker into .venv ..."
 	@$(BIN)/pip install -q --disable-pip-version-check -e . matplotlib numpy
 	@touch $@
 
-.venv/.stoker-dev: pyproject.toml src/stoker/engines/_repeats.c | $(BIN)/pip
+.venv/.stoker-dev: pyproject.toml $(wildcard src/stoker/*/*.c) | $(BIN)/pip
 	@echo "Installing Stoker and its development tools into .venv ..."
 	@$(BIN)/pip install -q --disable-pip-version-check -e '.[bench,dev,otel]'
 	@touch $@ .venv/.stoker

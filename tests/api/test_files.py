@@ -18,10 +18,11 @@ from stoker.protocol.files import READ_PART_BYTES, UPLOAD_PART_BYTES
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.protocol.stored import encode
 from stoker.workspace import reading
-from stoker.workspace.directory import DurableDirectory, on_the_spot
+from stoker.workspace.directory import DurableDirectory
 from stoker.workspace.folders import path_for
 from stoker.workspace.layers import DIGEST_BYTES, Extent, Item, Manifest, compress
 from stoker.workspace.packs import compress_pack
+from stoker.workspace.threads import on_the_spot
 from tests.api.test_page import MARKUP, page  # noqa: F401
 from tests.workspace.trees import describe, edit
 

@@ -14,9 +14,10 @@ from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.testing import Rehearsal
-from stoker.workspace.directory import MANY_PATHS, DurableDirectory, on_the_spot
+from stoker.workspace.bases import Bases
+from stoker.workspace.directory import MANY_PATHS, DurableDirectory
 from stoker.workspace.folders import path_for
-from stoker.workspace.unpacking import Unpacking
+from stoker.workspace.threads import on_the_spot
 from tests.workspace import forks_app
 
 FILL = (
@@ -101,10 +102,10 @@ def test_a_class_keeps_its_own_methods_of_those_names():
 
 
 async def test_large_forks_take_turns_and_a_small_rewind_does_not_wait(tmp_path):
-    blobs, shared, roots = MemoryBlobs(), Unpacking(), []
+    blobs, shared, roots = MemoryBlobs(), Bases(on_the_spot), []
     first, fork = (
         DurableDirectory(
-            path_for(str(tmp_path)), stoker.Directory(), blobs, 0, on_the_spot, unpacking=shared
+            path_for(str(tmp_path)), stoker.Directory(), blobs, 0, on_the_spot, bases=shared
         )
         for _ in range(2)
     )

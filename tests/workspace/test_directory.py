@@ -23,9 +23,10 @@ from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workspace import layers, scanning, watching
 from stoker.workspace.copying import Packer
-from stoker.workspace.directory import DurableDirectory, on_the_spot
+from stoker.workspace.directory import DurableDirectory
 from stoker.workspace.folders import OwnedFolder, path_for, sweep
 from stoker.workspace.jail import Jail, JailCommand
+from stoker.workspace.threads import on_the_spot
 from tests.needs import require_bubblewrap
 from tests.workspace.trees import describe, edit
 

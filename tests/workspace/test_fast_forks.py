@@ -1,13 +1,11 @@
-"""Directories that a helping process makes, or that are switched from an ended object's."""
+"""Directories that are cloned from a base, or that are switched from an ended object's."""
 
 import asyncio
-import errno
 import os
 from contextlib import suppress
 from pathlib import Path
 from random import Random
 
-import psutil
 import pytest
 import zstandard
 
@@ -17,10 +15,10 @@ from stoker.blobs.names import layer_prefix
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.sandbox import spares
 from stoker.sandbox.directories import in_a_thread
-from stoker.workspace import directory, layers, packs, watching
+from stoker.workspace import bases, cloning, layers, packs, watching
+from stoker.workspace.bases import Bases
 from stoker.workspace.directory import DurableDirectory
 from stoker.workspace.folders import path_for
-from stoker.workspace.unpacking import Unpacking
 from tests.host.rig import reach, simulated
 from tests.host.test_checkpoints import begin, picture
 from tests.workspace.trees import describe, edit
@@ -31,24 +29,25 @@ def small(monkeypatch):
     for name in "PIECE_BYTES", "PACK_BYTES", "INLINE_BYTES_MAX":
         monkeypatch.setattr(layers, name, 2000)
     monkeypatch.setattr(packs, "FRAME_BYTES", 700)
-    monkeypatch.setattr(directory, "MANY_PATHS", 0)
+    monkeypatch.setattr(bases, "COST_MIN", 0)
+    monkeypatch.setattr(cloning, "BLOCK_BYTES", 64)
     monkeypatch.setattr(watching, "FILES_LEAST", 0)
 
 
 @pytest.fixture
 def new(tmp_path, small):
-    blobs, shared, made = MemoryBlobs(), Unpacking(has_helpers=True), []
+    blobs, shared, made = MemoryBlobs(), Bases(in_a_thread, str(tmp_path)), []
+    assert shared.are_used, "the C module has not been built"
 
     def make():
         options, path = stoker.Directory(exclude=["*.tmp", "cache/"]), path_for(str(tmp_path))
-        made.append(DurableDirectory(path, options, blobs, 0, in_a_thread, unpacking=shared))
+        made.append(DurableDirectory(path, options, blobs, 0, in_a_thread, bases=shared))
         return made[-1]
 
     make.blobs, make.shared = blobs, shared
     yield make
     for each in made:
         each.remove_now()
-    shared.close()
 
 
 async def edited(files, rng, count):
@@ -60,8 +59,8 @@ async def edited(files, rng, count):
     return root, describe(files.path, sockets=False)
 
 
-@pytest.mark.parametrize("seed", range(4))
-async def test_helped_and_switched_forks_are_exact_and_notice_later_changes(new, seed):
+@pytest.mark.parametrize("seed", range(8))
+async def test_cloned_and_switched_forks_are_exact_and_notice_later_changes(new, seed):
     rng, first = Random(seed), new()
     await first.prepare("")
     known = [await edited(first, rng, 150)]
@@ -83,26 +82,98 @@ async def test_helped_and_switched_forks_are_exact_and_notice_later_changes(new,
         known.append(await edited(spare, rng, 10))
 
 
-async def test_a_lost_helper_is_a_passing_fault(new):
-    await (first := new()).prepare("")
-    root, expected = await edited(first, Random(0), 150)
-    get = new.blobs.get
+def fill(top):
+    """Plain files of every size and mode, and one of each other kind."""
+    rng, top = Random(0), Path(top)
+    for number in range(60):
+        (path := top / f"{number % 3}" / f"{number % 7}-a" / f"{number}").parent.mkdir(
+            0o750, True, True
+        )
+        path.write_bytes(rng.randbytes(rng.choice([0, 1, 64, 500, 7000])) * rng.choice([1, 1, 2]))
+        path.chmod(rng.choice([0o644, 0o400, 0o777, 0o4755]))
+        os.utime(path, ns=(0, rng.choice([-1, 0, 10**18 + 1])))
+    (top / "0/0").mkdir()
+    (top / "0/0-a").chmod(0o555)
+    (top / "link").symlink_to("0")
+    (top / "twin").hardlink_to(top / "1/1-a/1")
+    os.mkfifo(top / "pipe")
 
-    async def kill_the_helpers(names):
-        if new.shared._forker and (forker := psutil.Process(new.shared._forker[0].pid)):
-            for each in *forker.children(), forker:
-                with suppress(psutil.NoSuchProcess):
-                    each.kill()
+
+async def filled(new):
+    await (first := new()).prepare("")
+    fill(first.path)
+    return first, *await edited(first, Random(0), 0)
+
+
+def count_reads(blobs):
+    names, get = [], blobs.get
+    blobs.get = lambda asked: names.extend(asked) or get(asked)
+    return names
+
+
+async def test_forks_fetch_a_base_once_and_it_serves_rewinds_until_it_is_old(new, tmp_path):
+    first, root, expected = await filled(new)
+    read, forks = count_reads(new.blobs), [new() for _ in range(3)]
+    await asyncio.gather(*(fork.rewind("", root) for fork in forks))
+    assert [describe(fork.path) for fork in forks] == [expected] * 3
+    assert len(fetched := [it for it in read if not it.endswith(root)]) == len({*fetched}) > 3
+    read.clear()
+    await (later := new()).rewind("", root)
+    changed, _ = await edited(first, Random(1), 30)
+    await first.rewind(changed, root)
+    assert describe(later.path) == describe(first.path) == expected and not read
+    assert len(os.listdir(tmp_path)) == 5 and unnamed_files(tmp_path)
+    new.shared.drop_older(asyncio.get_running_loop().time() + bases.BASE_S)
+    assert not unnamed_files(tmp_path)
+
+
+def unnamed_files(folder):
+    with os.scandir("/proc/self/fd") as opened:
+        targets = [os.readlink(it) for it in opened if os.path.lexists(it)]
+    return [it for it in targets if it.startswith(f"{folder}/") and it.endswith("(deleted)")]
+
+
+async def test_a_restore_keeps_no_base_and_nor_does_a_fork_that_is_too_large(
+    new, tmp_path, monkeypatch
+):
+    _, root, expected = await filled(new)
+    await (restored := new()).prepare(root)
+    monkeypatch.setattr(bases, "KEPT_BYTES_MAX", 1000)
+    await (fork := new()).rewind("", root)
+    assert describe(restored.path) == describe(fork.path) == expected
+    assert not (new.shared or unnamed_files(tmp_path))
+
+
+async def test_a_write_that_keeps_its_files_size_and_time_is_saved_after_a_clone(new, monkeypatch):
+    first, root, _ = await filled(new)
+    for is_watched in True, False:
+        monkeypatch.setattr(watching, "FILES_LEAST", 0 if is_watched else 10**6)
+        await (fork := new()).rewind("", root)
+        for path in filter(Path.is_file, Path(fork.path).glob("*/*/*")):  # noqa: ASYNC240
+            if (old := path.stat()).st_mode & 0o7200 == 0o200:
+                path.write_bytes(bytes(old.st_size))
+                os.utime(path, ns=(0, old.st_mtime_ns))
+        saved, expected = await edited(fork, Random(2), 0)
+        await first.prepare(saved)
+        assert describe(first.path) == expected and saved != root
+
+
+async def test_a_clone_follows_no_link_that_is_put_in_its_way(new, tmp_path):
+    _, root, expected = await filled(new)
+    (hidden := tmp_path / "hidden").mkdir()
+    fork, get = new(), new.blobs.get
+
+    async def get_after_a_swap(names):
+        with suppress(OSError):
+            os.symlink(hidden, f"{fork.path}/2")
         return await get(names)
 
-    new.blobs.get, fork = kill_the_helpers, new()
-    with pytest.raises(OSError, match="was lost") as raised:
-        await fork.prepare(root)
-    assert raised.value.errno == errno.EAGAIN
+    new.blobs.get = get_after_a_swap
+    with pytest.raises(NotADirectoryError):
+        await fork.rewind("", root)
     new.blobs.get = get
-    new.shared._forker[0].wait()
-    await fork.prepare(root)
-    assert describe(fork.path) == expected
+    await fork.rewind("", root)
+    assert describe(fork.path) == expected and not [*hidden.iterdir()]
 
 
 @pytest.mark.parametrize("compress", [packs.compress_pack, zstandard.compress])

@@ -32,19 +32,19 @@ from stoker.sandbox.pool.blame import worker_lost
 from stoker.sandbox.pool.crew import TIGHT_IDLE_S, UNSAVED_IDLE_S
 from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Headroom
 from stoker.sandbox.save_room import Claim, SaveRoom
-from stoker.sandbox.spares import COST_MIN, Spares
+from stoker.sandbox.spares import Spares
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.tooling import result_of
+from stoker.workspace.bases import COST_MIN, Bases
 from stoker.workspace.directory import (
     Admits,
     DurableDirectory,
     Need,
     NoRoom,
-    RunInThread,
     under_quota,
 )
 from stoker.workspace.folders import path_for
-from stoker.workspace.unpacking import Unpacking
+from stoker.workspace.threads import RunInThread
 
 T = TypeVar("T")
 
@@ -107,7 +107,8 @@ class Directories:
         self._tasks: set[asyncio.Task[None]] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """A lock for each path. A job is reported stopped at once, while its copying goes on."""
-        self._room, self._unpacking = Headroom(), Unpacking(has_helpers=offload is in_a_thread)
+        self._room = Headroom()
+        self._bases = Bases(offload, ctx.cluster.directories if offload is in_a_thread else "")
         self._spares = Spares(self._remove_spare)
         self._setting_aside: dict[asyncio.Task[None], str] = {}
         """The session of each directory that is about to be a spare."""
@@ -134,7 +135,7 @@ class Directories:
                 self._offload,
                 rules or LOOP_RULES,
                 lineage,
-                self._unpacking,
+                self._bases,
             )
             held = self._held[target.object] = _Held(files, owner)
         held.job, held.owner, job.directory = job, owner, held.files.path
@@ -201,13 +202,16 @@ class Directories:
             self._finish(held, job, result if held.files.is_in_place else self._displaced(job))
 
     def surplus(self) -> list[str]:
-        """The idle objects that must go, since the disk or the memory is nearly full. Spares go
-        before any does."""
+        """The idle objects that must go, since the disk or the memory is nearly full. Spares and
+        bases go before any does."""
         self._spares.drop_older(now := asyncio.get_running_loop().time())
-        if not (self._held or self._spares) or not (self._room.tight(0) or self._disk_is_tight()):
+        self._bases.drop_older(now)
+        has_extras = self._spares or self._bases
+        if not (self._held or has_extras) or not (self._room.tight(0) or self._disk_is_tight()):
             return []
-        if self._spares:
+        if has_extras:
             self._spares.drop_older(inf)
+            self._bases.drop_older(inf)
             return []
         idle = sorted(
             (held.stays_until_s, object_id)
@@ -227,7 +231,7 @@ class Directories:
         self._spares.drop_older(inf)
         if self._tasks:
             await asyncio.wait(self._tasks)
-        self._unpacking.close()
+        self._bases.drop_older(inf)
 
     async def _set_aside(self, held: _Held) -> None:
         """It leaves its object's path, where a call may yet restore that object."""

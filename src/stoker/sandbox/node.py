@@ -28,7 +28,7 @@ from stoker.sandbox.stalls import Stalls
 from stoker.sandbox.state import Freed, SandboxState
 from stoker.workflow.app import App
 from stoker.workflow.tooling import restore_limit_s
-from stoker.workspace.directory import RunInThread, on_the_spot
+from stoker.workspace.threads import RunInThread, on_the_spot
 
 RENEW_S = 0.4
 RETRY_S = 0.02

@@ -11,8 +11,6 @@ from stoker.workspace.layers import Layer
 
 SPARE_S = 600.0
 SPARES_A_SESSION = 32
-COST_MIN = 1_000_000
-"""As `Layer.cost`. A smaller directory is unpacked in a few milliseconds."""
 
 
 class _Spare(NamedTuple):

@@ -39,8 +39,9 @@ from stoker.workflow.checkpoints import (
 from stoker.workflow.files import CallFiles
 from stoker.workflow.tooling import Routine, Step
 from stoker.workspace.attaching import Attachments, pack_file
-from stoker.workspace.directory import DurableDirectory, on_the_spot
+from stoker.workspace.directory import DurableDirectory
 from stoker.workspace.folders import path_for, sweep
+from stoker.workspace.threads import on_the_spot
 
 SESSION = "rehearsal"
 """The id of every rehearsed session."""

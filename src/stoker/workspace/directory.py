@@ -6,21 +6,19 @@ has committed. It learns that from the version that the next call asks for.
 
 import asyncio
 import os
+import time
 from collections import Counter
 from collections.abc import (
-    AsyncIterator,
     Awaitable,
     Callable,
     Collection,
-    Coroutine,
     Generator,
     Iterable,
 )
-from contextlib import ExitStack, asynccontextmanager, closing, nullcontext, suppress
-from functools import partial
+from contextlib import closing, nullcontext, suppress
 from itertools import chain
 from math import inf
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from stoker.blobs.interface import BlobMissing, Blobs, BlobsFull, BlobSpace
 from stoker.blobs.names import name_blob, parse_layer, parse_name
@@ -32,23 +30,23 @@ from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.keeping import Directory
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workspace import layers
+from stoker.workspace.bases import Bases, height_of_base
 from stoker.workspace.copying import Cut, Packer, Unpacker, differing
 from stoker.workspace.disk import make_top_folder
 from stoker.workspace.excluding import Exclusion
 from stoker.workspace.folders import OwnedFolder
 from stoker.workspace.layers import ITEM_BYTES, TOP, Layer, compress, cost_of, find, layers_to_keep
 from stoker.workspace.packs import Pack, compress_pack
-from stoker.workspace.scanning import ScannedTree
-from stoker.workspace.unpacking import HelpedUnpacker, Order, SharedPack, Unpacking, in_memory
+from stoker.workspace.scanning import TICK_NS, ScannedTree
+from stoker.workspace.threads import RunInThread, pipeline
 from stoker.workspace.watching import mapped_inodes, open_inodes
 
 T = TypeVar("T")
 
 PACKS_AT_ONCE = 3
 MANY_PATHS = 500
-"""A new directory with more is made by a helping process, and others that put back more take turns.
-Threads that each make many short system calls pass the interpreter's lock about at each, and end
-later than if they had gone one by one."""
+"""Directories that put back more take turns. Threads that each make many short system calls pass
+the interpreter's lock about at each, and end later than if they had gone one by one."""
 DEAD_FACTOR = 1.25
 """A save that has no room replaces all the layers, if they would hold this many times its files."""
 ROUNDS_MAX = 3
@@ -79,15 +77,6 @@ class NoRoom(Exception):
         self.need = Need(least_bytes, replaced=replaced_bytes)
 
 
-class RunInThread(Protocol):
-    async def __call__(self, work: Callable[..., T], /, *args: Any) -> T:
-        """Call a function that blocks. Even if cancelled, it returns only after that."""
-
-
-async def on_the_spot(work: Callable[..., T], /, *args: Any) -> T:
-    return work(*args)
-
-
 class DurableDirectory:
     """One of its coroutines runs at a time."""
 
@@ -100,10 +89,10 @@ class DurableDirectory:
         offload: RunInThread,
         rules: int = LOOP_RULES,
         lineage: str = "",
-        unpacking: Unpacking | None = None,
+        bases: Bases | None = None,
     ) -> None:
-        """The directories of one process share their `unpacking`."""
-        self._unpacking, self._rules = unpacking or Unpacking(), rules
+        """The directories of one process share their `bases`."""
+        self._bases = Bases(offload) if bases is None else bases
         self.kind = tuple(options.exclude), options.max_bytes, rules
         """A directory can take the place of another only if this is the same."""
         self.path = os.path.join(path, TOP.decode())
@@ -138,13 +127,16 @@ class DurableDirectory:
             self._stack, self._dirty = saved, set()
         return self._sound and _root(self._stack) == root and self.is_in_place
 
-    async def prepare(self, root: str) -> None:
+    async def prepare(self, root: str, is_a_fork: bool = False) -> None:
         """Make the files as this manifest has them, or with none make an empty directory. This is
         both a restore and a rollback. All the object's programs must be dead."""
         if not self.resume(root) or not root:
             await self._begin_afresh(root)
-            if self._unpacking.has_helpers and len(self._dirty) > MANY_PATHS:
-                return await self._unpack_with_help()
+            if self._bases.are_used and (height := height_of_base(self._stack)):
+                await self._clone(self._stack[:height], is_a_fork)
+                if not self._dirty:
+                    self._sound = True
+                    return
         self._sound = False
         try:
             unpacker = await self._put_back(self._clear)
@@ -152,25 +144,24 @@ class DurableDirectory:
             await self._begin_afresh(root)
             unpacker = await self._put_back(self._clear)
         if unpacker:
-            await self._fill(unpacker.uses, self._pack, partial(self._put_back, unpacker.fill))
+            await self._fill(unpacker)
             await self._put_back(self._finish, unpacker)
         self._sound = True
 
-    async def _unpack_with_help(self) -> None:
-        order = Order([it.manifest for it in self._stack], self._options.exclude, self._rules)
-        with ExitStack() as links:
-
-            def begin() -> HelpedUnpacker:
-                link = links.enter_context(self._unpacking.connect())
-                return HelpedUnpacker(link, self._top, self._tree, order)
-
-            unpacker = await self._offload(begin)
-            await self._fill(
-                unpacker.uses, self._shared_pack, partial(self._offload, unpacker.fill)
-            )
-            await self._offload(unpacker.finish)
-        self._note_excluded()
-        self._sound = True
+    async def _clone(self, stack: list[Layer], is_a_fork: bool) -> None:
+        """Make the plain paths of these lower layers, and leave the rest `_dirty`."""
+        base = await self._bases.take(stack, self.kind, self._exclusion, keep=is_a_fork)
+        assert base.plan is not None
+        if base.plan.is_empty:
+            return
+        await self._offload(make_top_folder, self._top, TOP, 0o700)
+        with self._tree.watcher.lent(len(self._dirty)) as events:
+            survey = await self._bases.clone(base, self._top, events, self._blob)
+        # So that any later write gives its file another time.
+        await asyncio.sleep(min(survey.newest_ns + TICK_NS - time.time_ns(), TICK_NS) / 1e9)
+        self._tree.adopt(survey)
+        above = (layer.manifest.items for layer in self._stack[len(stack) :])
+        self._dirty = base.plan.left_out.union(*above)
 
     async def move_to(self, path: str) -> None:
         """Raises `OSError`. All the programs that have used it must be dead."""
@@ -191,14 +182,14 @@ class DurableDirectory:
 
     async def _put_back(self, work: Callable[..., T], /, *args: Any) -> T:
         """One part of `prepare`. No turn is held while the blob store is awaited."""
-        async with self._unpacking.bulk_turn if len(self._dirty) > MANY_PATHS else nullcontext():
+        async with self._bases.bulk_turn if len(self._dirty) > MANY_PATHS else nullcontext():
             return await self._offload(work, *args)
 
     async def rewind(self, old_root: str, root: str) -> None:
         """As `prepare`, for files that were of `old_root`. It touches only what differs."""
         if old_root and self.resume(old_root):
             await self.rebase(root)
-        await self.prepare(root)
+        await self.prepare(root, is_a_fork=True)
 
     async def rebase(self, root: str) -> None:
         """After `prepare`: keep the files, but save their changes against this other manifest."""
@@ -303,7 +294,7 @@ class DurableDirectory:
     async def load(self, root: str) -> list[Layer]:
         if not root:
             return []
-        known = {layer.name: layer for layer in self._stack}
+        known = self._bases.layers() | {layer.name: layer for layer in self._stack}
 
         async def read(names: list[str]) -> list[Layer]:
             if lacking := [name for name in names if name not in known]:
@@ -315,35 +306,21 @@ class DurableDirectory:
         return [*await read(top.manifest.below), top]
 
     async def _pack(self, name: str) -> Cut:
-        return Pack(*await self._get([name])).cut
+        return (self._bases.pack(name) or Pack(await self._blob(name))).cut
 
-    async def _shared_pack(self, name: str) -> SharedPack:
-        """Forks that are made together fetch and decompress each pack once."""
-        pack = self._unpacking.packs.setdefault(name, SharedPack())
+    async def _blob(self, name: str) -> bytes:
+        return (await self._get([name]))[0]
 
-        def store(blob: bytes) -> None:
-            pack.descriptor = in_memory(Pack(blob).frames())
-
-        async with pack.loading:
-            if pack.descriptor < 0:
-                await self._offload(store, *await self._get([name]))
-        return pack
-
-    async def _fill(
-        self,
-        packs: Iterable[str | int],
-        fetch: Callable[[str], Awaitable[object]],
-        write: Callable[..., Awaitable[None]],
-    ) -> None:
+    async def _fill(self, unpacker: Unpacker) -> None:
         turn = asyncio.Lock()
 
         async def fill(pack: str | int) -> None:
-            data = [await fetch(pack)] if isinstance(pack, str) else []
+            cut = await self._pack(pack) if isinstance(pack, str) else None
             async with turn:
-                await write(pack, *data)
+                await self._put_back(unpacker.fill, pack, cut)
 
-        async with _pipeline() as start:
-            for pack in packs:
+        async with pipeline(PACKS_AT_ONCE) as start:
+            for pack in unpacker.uses:
                 await start(fill(pack))
 
     async def _put_all(
@@ -380,7 +357,7 @@ class DurableDirectory:
             await with_retries(lambda: self._blobs.put({name: blob}), inf, unless=BlobsFull)
 
         with closing(packs):
-            async with _pipeline() as start:
+            async with pipeline(PACKS_AT_ONCE) as start:
                 while pack := await self._offload(next, packs, b""):
                     names.append("")
                     await start(put(len(names) - 1, pack))
@@ -470,19 +447,3 @@ class DurableDirectory:
 
 def _root(stack: list[Layer]) -> str:
     return stack[-1].name if stack else ""
-
-
-@asynccontextmanager
-async def _pipeline() -> AsyncIterator[Callable[[Coroutine[Any, Any, None]], Awaitable[None]]]:
-    """Gives a function that starts a task, and then waits until there is room for another."""
-    room = asyncio.Semaphore(PACKS_AT_ONCE - 1)
-
-    async def start(work: Coroutine[Any, Any, None]) -> None:
-        group.create_task(work).add_done_callback(lambda _: room.release())
-        await room.acquire()
-
-    try:
-        async with asyncio.TaskGroup() as group:
-            yield start
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None

@@ -5,6 +5,7 @@ import stat
 import time
 from collections.abc import Collection
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -37,16 +38,15 @@ class FileStamp(Struct, array_like=True, frozen=True, gc=False):
         return self.ctime_ns > now_ns - (TICK_NS if self.ctime_ns % 10**9 else COARSE_TICK_NS)
 
 
-class Survey(Struct, array_like=True):
-    """All that a tree knows after its first scan, to pass to another process."""
+class Survey(NamedTuple):
+    """What a first scan would find of plain files and folders that have just been made."""
 
     stamps: dict[bytes, FileStamp]
     size: int
-    twins: dict[bytes, bytes]
-    unsure: set[bytes]
     children: dict[bytes, set[bytes]]
-    linked: dict[bytes, int]
     watched: dict[int, bytes] | None
+    """By watch. None if some path has none."""
+    newest_ns: int
 
 
 def _stamp(folder: int, name: bytes) -> FileStamp | None:
@@ -105,16 +105,14 @@ class ScannedTree:
                 self.unsure.add(path)
         return changed
 
-    def survey(self) -> Survey:
-        known = self.stamps, self.size, self.twins, self.unsure, self._children, self._linked
-        return Survey(*known, self.watcher.paths())
-
     def adopt(self, survey: Survey) -> None:
-        """In place of a first scan, of files that have just been unpacked."""
-        self.stamps, self.size, self.twins = survey.stamps, survey.size, survey.twins
-        self.unsure, self._children, self._linked = survey.unsure, survey.children, survey.linked
-        self.unproven = [] if self._trusts_times else list(self.stamps)
+        """In place of a first scan."""
+        self.stamps, self.size, self._children = survey.stamps, survey.size, survey.children
+        if not survey.newest_ns % 10**9 or survey.newest_ns > time.time_ns() - TICK_NS:
+            now_ns = time.time_ns()
+            self.unsure = {path for path, it in self.stamps.items() if it.is_recent(now_ns)}
         self.watcher.adopt(survey.watched)
+        self.watcher.watch(self._top, b".", b"")
 
     def remove_excluded(self) -> None:
         """Call it just after a scan, while no program runs in the tree."""

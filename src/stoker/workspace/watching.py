@@ -24,6 +24,7 @@ SHARE = 4
 
 _WRITTEN, _GONE, _NEW = 0x2 | 0x4 | 0x8, 0x40 | 0x200, 0x80 | 0x100
 _OVERFLOW, _IGNORED, _DONT_FOLLOW = 0x4000, 0x8000, 0x2000000
+WATCHED = _WRITTEN | _GONE | _NEW | _DONT_FOLLOW
 _EVENT = struct.Struct("iIII")
 _libc = ctypes.CDLL(None, use_errno=True)
 _lock = threading.RLock()
@@ -63,31 +64,27 @@ class Watcher:
         link that is elsewhere."""
         with _lock:
             if self in _open:
-                way, mask = b"/proc/self/fd/%d/%b" % (folder, name), _WRITTEN | _GONE | _NEW
-                if (number := _libc.inotify_add_watch(self._events, way, mask | _DONT_FOLLOW)) >= 0:
+                way = b"/proc/self/fd/%d/%b" % (folder, name)
+                if (number := _libc.inotify_add_watch(self._events, way, WATCHED)) >= 0:
                     self._paths[number] = path
                 has_failed = number < 0 and ctypes.get_errno() != errno.ENOENT
                 if has_failed or len(self._paths) > _most("watches"):
                     self.close()
 
     @contextmanager
-    def lent(self, files: int) -> Iterator[list[int]]:
-        """For a tree's first scan, in another process: the descriptor to add watches to, if any."""
+    def lent(self, files: int) -> Iterator[int]:
+        """For whatever makes a new tree: a descriptor to add its watches to, or else -1."""
         with _lock:
             self.take(files)
-            events = [os.dup(self._events)] if self in _open else []
+            events = os.dup(self._events) if self in _open else -1
         try:
             yield events
         finally:
-            for descriptor in events:
-                os.close(descriptor)
-
-    def paths(self) -> dict[int, bytes] | None:
-        """By watch. None if some path has none."""
-        return self._paths if self in _open else None
+            if events >= 0:
+                os.close(events)
 
     def adopt(self, paths: dict[int, bytes] | None) -> None:
-        """Those of the watcher that it was `lent` to."""
+        """The watches that were added while it was `lent`. None if some path has none."""
         with _lock:
             if paths is None:
                 self.close()
@@ -128,18 +125,6 @@ class Watcher:
                 names = news.setdefault(folder, {})
                 names[name] = names.get(name, False) or bool(mask & _NEW)
         return news
-
-
-class BorrowedWatcher(Watcher):
-    """It adds watches for another process, which reads their events."""
-
-    def __init__(self, events: int = -1) -> None:
-        super().__init__()
-        self._events = events
-
-    def take(self, files: int) -> None:
-        if self._events >= 0:
-            _open[self] = None
 
 
 def mapped_inodes(pids: Iterable[int]) -> set[int]:
