@@ -230,12 +230,16 @@ class UsageMeter:
 
     def collect(self) -> None:
         """Take in what has committed."""
-        for totals, sizes in ((self._log, self.log.written), (self._spilled, self.log.spilled)):
-            for id, size in sizes.items():
+        self._take(self.log.written, self._log)
+        if self.log.spilled:  # It also has each session that has a new link.
+            self._take(self.log.spilled, self._spilled)
+            for id, body in self.log.linked:
                 if (tenant := self._tenant_of(id)) is not None:
-                    totals.add(tenant, round(size))
-            sizes.clear()
-        while self.log.linked:
-            id, body = self.log.linked.pop()
+                    self._add_logged_link(id, tenant, body)
+            self.log.linked.clear()
+
+    def _take(self, sizes: dict[str, float], totals: Totals) -> None:
+        for id, size in sizes.items():
             if (tenant := self._tenant_of(id)) is not None:
-                self._add_logged_link(id, tenant, body)
+                totals.add(tenant, round(size))
+        sizes.clear()
