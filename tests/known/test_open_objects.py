@@ -21,7 +21,6 @@ from tests.sandbox.test_tenants_apart import app_in, imports
 from tests.workflow.objects import finish
 from tests.workflow.processes import nodes, source, write
 from tests.workflow.test_exact_snapshots import Box
-from tests.workflow.test_removed_classes import STATE
 
 
 def open_bug(reason):
@@ -152,20 +151,3 @@ def test_a_slot_whose_class_is_gone_parks_only_the_call_that_uses_it(tmp_path):
         _, state = node.run(tmp_path, "a")
         write(tmp_path, main=source("", slots, "return x and self.doc"))
         assert node.run(tmp_path, [0], state)[0] == [0]
-
-
-@open_bug("the classes' names are the same as a whole, or the old module still has that name")
-@pytest.mark.parametrize("how", ["swapped", "imported"])
-def test_a_renamed_class_is_never_taken_for_its_namesake(tmp_path, how):
-    def main(use):
-        return source("import orders, payments", "", use)
-
-    stage, is_swapped = STATE.replace("State", "Stage"), how == "swapped"
-    write(tmp_path, orders=STATE, payments=stage if is_swapped else STATE)
-    write(tmp_path, main=main("self.it = orders.State.PAID"))
-    with nodes(1) as [node]:
-        _, state = node.run(tmp_path, "a")
-        orders = stage if is_swapped else stage + "from payments import *\n"
-        write(tmp_path, orders=orders, payments=STATE)
-        write(tmp_path, main=main("return self.it is payments.State.PAID"))
-        assert node.run(tmp_path, "a", state)[0] != [True]

@@ -222,9 +222,9 @@ def test_a_lost_value_is_kept_for_a_rollback_or_may_be_replaced(deploy, use, las
     assert deploy(HOLDS_A_DOC.format(use), "on" + last)[1:] == [None, kinds]
 
 
-def test_a_class_that_moves_to_another_module_is_found_there(deploy):
+def test_a_class_that_moves_to_another_module_is_found_through_its_old_one(deploy):
     use = "self.it = Book()  # old\nreturn type(self.it).__module__"
-    main = source("class Book: pass  # old\nimport books  # new", "", use)
+    main = source("class Book: pass  # old\nfrom books import Book  # new", "", use)
     assert deploy(main, modules={"books": "class Book: pass"}) == ["main", "books"]
 
 

@@ -90,13 +90,33 @@ def test_a_renamed_class_of_an_earlier_release_is_not_taken_for_its_namesake(tmp
         assert node.run(tmp_path, "a", state)[0] == [True]
 
 
-def test_a_class_that_has_moved_is_found_beside_an_earlier_version(tmp_path):
+def test_a_class_that_has_moved_is_found_once_its_old_module_imports_it(tmp_path):
     write(tmp_path, other=STATE, v1=f"{STATE}app = stoker.App('shop')")
     with nodes(1) as [node]:
         write(tmp_path, main=source(STATE, "", "self.it = State.PAID"))
         _, state = node.run(tmp_path, "a")
-        moved = f"import other, stoker\n{EARLIER}"
-        write(tmp_path, main=source(moved, "", "return self.it is other.State.PAID"))
+        moved, use = f"import other, stoker\n{EARLIER}", "return self.it is other.State.PAID"
+        write(tmp_path, main=source(moved, "", use))
+        assert "no longer has" in str(node.run(tmp_path, "a", state)[0])
+        write(tmp_path, main=source(moved + "from other import State", "", use))
+        assert node.run(tmp_path, "a", state)[0] == [True]
+
+
+@pytest.mark.parametrize("how", ["swapped", "imported"])
+def test_a_renamed_class_is_never_taken_for_its_namesake(tmp_path, how):
+    def main(use):
+        return source("import orders, payments", "", use)
+
+    stage, is_swapped = STATE.replace("State", "Stage"), how == "swapped"
+    write(tmp_path, orders=STATE, payments=stage if is_swapped else STATE)
+    write(tmp_path, main=main("self.it = orders.State.PAID"))
+    with nodes(1) as [node]:
+        _, state = node.run(tmp_path, "a")
+        orders = stage if is_swapped else stage + "from payments import *\n"
+        write(tmp_path, orders=orders, payments=STATE)
+        write(tmp_path, main=main("return self.it is orders.Stage.PAID"))
+        assert "no longer has" in str(node.run(tmp_path, "a", state)[0])
+        write(tmp_path, orders=orders + "State = Stage")
         assert node.run(tmp_path, "a", state)[0] == [True]
 
 

@@ -83,7 +83,7 @@ class _Finder(Finder):
         super().__init__(imported, graph)
         self._annotated = classes
 
-    def named(self, key: str, qualified_name: str, classes_then: int | None = None) -> Any:
+    def named(self, key: str, qualified_name: str, *then: Any, **named: Any) -> Any:
         if key == _ANNOTATED:
             return self._annotated[qualified_name]
-        return super().named(key, qualified_name, classes_then)
+        return super().named(key, qualified_name, *then, **named)

@@ -1,8 +1,9 @@
-"""Finds what a snapshot holds by name, also after a deploy has moved it."""
+"""Finds what a snapshot holds by name."""
 
 from __future__ import annotations
 
 import sys
+from collections.abc import Collection
 from functools import lru_cache
 from importlib import import_module
 from types import ModuleType
@@ -32,12 +33,29 @@ def goes_by_name(value: Any, imported: Imported) -> bool:
 
 
 @lru_cache(maxsize=64)
+def modules_by_class(imported: Imported) -> dict[str, list[str]]:
+    """For each name that a class of the app has, the modules that define one."""
+    own, modules = _own_version(imported), dict[str, list[str]]()
+    for each, _ in own.made.values():
+        if issubclass(type(each), type) and own.is_the_apps(each.__module__):
+            modules.setdefault(each.__qualname__, []).append(_key_of(each.__module__, imported))
+    return modules
+
+
+def namesakes_of(cls: type, imported: Imported) -> list[str]:
+    """The modules that define another class of its name."""
+    modules = modules_by_class(imported).get(cls.__qualname__, ())
+    return sorted({*modules} - {_key_of(cls.__module__, imported)})
+
+
+def _key_of(module: str, imported: Imported) -> str:
+    return HOME if module == imported.home else module
+
+
+@lru_cache(maxsize=64)
 def digest_of_classes(imported: Imported) -> int:
-    """A digest of the names of the app's classes, without their modules. Moving one leaves it as it
-    was. Renaming one changes it, even if another class has or gets the old name."""
-    own = _own_version(imported)
-    classes = (each for each, _ in own.made.values() if issubclass(type(each), type))
-    names = sorted(each.__qualname__ for each in classes if own.is_the_apps(each.__module__))
+    """A digest of the names of the app's classes, without their modules."""
+    names = sorted(name for name, modules in modules_by_class(imported).items() for _ in modules)
     return xxh3_64_intdigest(" ".join(names).encode())
 
 
@@ -45,9 +63,16 @@ class Finder:
     def __init__(self, imported: Imported, graph: Graph) -> None:
         self._imported, self._graph = imported, graph
 
-    def named(self, key: str, qualified_name: str, classes_then: int | None = None) -> Any:
-        """`ABSENT` if a deploy has removed it. A class is looked for in other modules only if the
-        `digest_of_classes` is still `classes_then`."""
+    def named(
+        self,
+        key: str,
+        qualified_name: str,
+        classes_then: int | None = None,
+        namesakes: Collection[str] = (),
+    ) -> Any:
+        """What that module now has under that name, or `ABSENT`. No other module is searched, since
+        two classes that have moved look just like two that have exchanged their names. Nor is a
+        class taken for one that stood beside it then, in one of the modules `namesakes`."""
         imported, graph = self._imported, self._graph
         module = imported.home if key == HOME else key
         if graph.home != imported.home and key != HOME:
@@ -59,9 +84,9 @@ class Finder:
                 is_alike = classes_then in (None, digest_of_classes(imported))
                 return self._elsewhere(qualified_name) if is_alike else ABSENT
         found = look_up(_module(module), qualified_name)
-        if found is not ABSENT or classes_then != digest_of_classes(imported):
-            return found
-        return moved if isinstance(moved := self._elsewhere(qualified_name), type) else ABSENT
+        if namesakes and isinstance(found, type) and found.__qualname__ == qualified_name:
+            return ABSENT if _key_of(found.__module__, imported) in namesakes else found
+        return found
 
     def _elsewhere(self, qualified_name: str) -> Any:
         """The only value of that name in any module of this version of the app."""

@@ -157,7 +157,7 @@ class GraphReader:
     def _look_for(self, node: GraphNode, items: list[Any]) -> Any:
         match node.kind:
             case stored.NAMED:
-                return self._finder.named(items[0], items[1], node.among)
+                return self._finder.named(items[0], items[1], node.among, node.namesakes)
             case stored.MEMBER if issubclass(items[0], Flag):
                 return _flag(items[0], *(items[2:] or items[1:]))
             case stored.MEMBER:

@@ -67,6 +67,8 @@ class GraphNode(Struct, array_like=True, omit_defaults=True):
     """Only format 5 wrote it, and nothing reads it."""
     among: int | None = None
     """For one of the app's classes, the `digest_of_classes` then. None before format 6."""
+    namesakes: list[str] = []
+    """For such a class, the modules that defined another of its name."""
 
 
 NAMED = "named"

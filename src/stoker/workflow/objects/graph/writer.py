@@ -31,7 +31,12 @@ from stoker.workflow.encoding.ordered import OrderedSet
 from stoker.workflow.objects.graph import hashing, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, ValueLayout, per_class
 from stoker.workflow.objects.graph.lost import Lost, Tripwire
-from stoker.workflow.objects.graph.names import digest_of_classes, goes_by_name, look_up
+from stoker.workflow.objects.graph.names import (
+    digest_of_classes,
+    goes_by_name,
+    look_up,
+    namesakes_of,
+)
 from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, GraphNode
 from stoker.workflow.objects.graph.unknown import UnknownParts
@@ -354,6 +359,7 @@ class GraphWriter:
         # A constant's digest must not depend on it.
         if self._known is None and module in self._imported.modules:
             node.among = digest_of_classes(self._imported)
+            node.namesakes = namesakes_of(value, self._imported)
         return node
 
     def _named(self, module: str, name: str, fields: Iterable[str] = ()) -> GraphNode:
