@@ -538,4 +538,5 @@ async def test_a_worker_lists_the_calls_that_an_agent_is_waiting_for(core):
     task = core.start("distracted")
     calls = (await core.settled(task)).calls
     awaited = [call.index for call in calls if call.kind is not CallKind.TOOL]
-    assert [*await core.executor.awaited_calls(task)] == awaited and len(calls) > len(awaited) == 1
+    said = await core.executor.awaited_calls(task)
+    assert [*said.calls] == awaited and len(calls) > len(awaited) == 1

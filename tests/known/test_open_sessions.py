@@ -121,23 +121,3 @@ async def test_a_close_during_a_stalled_replay_lists_no_handled_failure(c, endle
     await crash_hosts(c)
     await asyncio.sleep(5)
     assert not (await session.close()).unhandled
-
-
-@known("the first call that a timeout's step cancels is taken for the one that it interrupted")
-def test_a_timeout_in_a_wait_is_not_put_down_to_a_call_that_its_clean_up_cancels():
-    async def story(c):
-        await (session := await c.user.open("job", {"how": "timeout in a wait"})).result()
-        return await session.timeline()
-
-    assert "aside" not in path(play(story))
-
-
-@known("a timer that is no sleep is taken for a timeout, which leaves one call to wait for")
-def test_a_wait_for_a_timer_is_not_put_down_to_the_only_open_call():
-    async def story(c):
-        session = await c.user.open("job", {"how": "background task and a timer"})
-        await asyncio.sleep(2)
-        await session.close()
-        return await session.timeline()
-
-    assert "aside" not in path(play(story))

@@ -59,6 +59,23 @@ async def job(how: str, ends: bool = True) -> None:
                 async with asyncio.timeout(5):
                     await asyncio.wait([slow])
             other.cancel()
+        case "timeout of wait_for" | "timeout of a group" | "timeout of an event":
+            other = asyncio.gather(aside(600))
+            with contextlib.suppress(TimeoutError):
+                if "wait_for" in how:
+                    await asyncio.wait_for(work(600), 5)
+                async with asyncio.timeout(5), asyncio.TaskGroup() as group:
+                    if "group" in how:
+                        group.create_task(asyncio.wait_for(work(600), 60))
+                    else:
+                        await asyncio.wait([work(600), group.create_task(asyncio.Event().wait())])
+            other.cancel()
+        case "background task, a spent timeout and a timer":
+            task, rung = asyncio.gather(aside(600)), asyncio.Event()
+            async with asyncio.timeout(300):
+                await work(1)
+            asyncio.get_running_loop().call_later(400, rung.set)
+            await rung.wait()
         case "background task":
             task = asyncio.gather(aside(600))
             await work(5)
@@ -67,6 +84,14 @@ async def job(how: str, ends: bool = True) -> None:
             task = asyncio.gather(aside(600))
             await asyncio.wait([work(5)])
             task.cancel()
+        case "background task and an event":
+            task, ended = asyncio.gather(aside(600)), asyncio.Event()
+            work(5).add_done_callback(lambda _: ended.set())
+            await ended.wait()
+        case "background task and a group":
+            task = asyncio.gather(aside(600))
+            async with asyncio.TaskGroup() as group:
+                group.create_task(asyncio.wait_for(work(5), 60))
         case "background task and a timer" | "two in the background and a timer":
             task, rung = asyncio.gather(aside(600)), asyncio.Event()
             if how.startswith("two"):
@@ -233,6 +258,30 @@ def test_a_turn_that_is_stopped_or_rests(how, then, calls, truth):
 
     timeline = play(story)
     assert path(timeline) == calls and timeline.turn.why.endswith(truth)
+
+
+@pytest.mark.parametrize(
+    ("how", "call"),
+    [("in a wait", "timeout"), ("of wait_for", "work"), ("of a group", "work"),
+     ("of an event", "timeout")],
+)  # fmt: skip
+def test_a_timeout_is_not_put_down_to_a_call_that_its_clean_up_cancels(how, call):
+    async def story(c):
+        await (session := await c.user.open("job", {"how": f"timeout {how}"})).result()
+        return await session.timeline()
+
+    assert path(play(story)) == [call]
+
+
+@pytest.mark.parametrize("how", [" and a timer", ", a spent timeout and a timer"])
+def test_a_wait_for_a_timer_is_not_put_down_to_the_only_open_call(how):
+    async def story(c):
+        session = await c.user.open("job", {"how": f"background task{how}"})
+        await asyncio.sleep(2)
+        await session.close()
+        return await session.timeline()
+
+    assert "aside" not in path(play(story))
 
 
 def test_a_turn_that_a_message_stops_keeps_the_call_that_it_was_in():
@@ -431,6 +480,8 @@ def test_the_path_of_a_turn_under_way_is_the_call_that_is_awaited(how, calls):
         ("background task and a sleep", ["sleep"]),
         ("background and a question", ["question"]),
         ("background and a wait", ["work"]),
+        ("background task and a wait", ["work"]),
+        ("background task and a group", ["work"]),
     ],
 )
 def test_the_path_of_a_stopped_turn_is_the_call_that_was_awaited(how, calls, then):
@@ -448,7 +499,7 @@ def test_the_path_of_a_stopped_turn_is_the_call_that_was_awaited(how, calls, the
 @pytest.mark.parametrize("then", ["status", "close"])
 def test_a_timeline_says_so_when_nothing_shows_which_call_was_awaited(then):
     async def story(c):
-        session = await c.user.open("job", {"how": "background task and a wait"})
+        session = await c.user.open("job", {"how": "background task and an event"})
         await asyncio.sleep(2)
         await getattr(session, then)()
         return await session.timeline()

@@ -116,7 +116,8 @@ class _Walk:
             if span is None or span.cancelled_by is None:
                 break
             span = self._calls.get(span.cancelled_by)
-        return self._cancelled.get(span.index, span) if span and _is_timeout(span) else span
+        first = self._cancelled.get(span.index) if span and _is_timeout(span) else None
+        return first if first and first.cancelled_first else span
 
     def _open_at(self, at: float) -> list[Span]:
         """A timeout counts only if nothing else is open."""

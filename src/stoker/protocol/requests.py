@@ -445,8 +445,8 @@ class Span(Struct, array_like=True, gc=False):
     resumed_at: float = 0.0
     """When a replay took it up, after its host had stopped or its session had parked."""
     cancelled_first: bool = False
-    """It was the first call that `cancelled_by` cancelled. An interrupted task loses the call that
-    it awaits before its clean-up can cancel any other."""
+    """It was the first call that `cancelled_by` cancelled. For a timeout or a cancellation, only
+    those count that the interrupted task was waiting for."""
     sent_to: str = ""
     due_at: float = 0.0
     """When a sleep should end."""

@@ -302,6 +302,13 @@ class RunEnding(Protocol):
     place of the step that set this, and so before anything of the agent's is ended."""
 
 
+class Awaited(NamedTuple):
+    calls: Sequence[int] = ()
+    """The open calls that an agent waits for. Empty if there is no telling."""
+    sleeps: Sequence[int] = ()
+    """Its alarms, if they also ring for a timer that is no timeout."""
+
+
 class AgentRun(Protocol):
     """One agent on its own loop. The host drains `calls` and `cancels` after each method."""
 
@@ -309,6 +316,8 @@ class AgentRun(Protocol):
     cancels: list[int]
     """Calls already handed over that the agent no longer wants. Each still gets one entry,
     which may be a result that was on its way."""
+    interrupted: tuple[int, Sequence[int]] | None
+    """The index of its latest cancellation or alarm, and the calls whose waits that cut short."""
     ended: RunEnded | None
     """Set once the agent has returned and all its calls have settled."""
     unread: int
@@ -336,8 +345,7 @@ class AgentRun(Protocol):
     def has_returned(self) -> bool:
         """Whether the agent's function has its whole result, though other calls may run on."""
 
-    def awaited_calls(self) -> list[int]:
-        """The indexes of the open calls that it waits for. Empty if there is no telling."""
+    def awaited_calls(self) -> Awaited: ...
 
     def check_old_rules(self) -> None:
         """It has had its whole journal. Raises `Unconfirmed` if a child would now outlive the

@@ -271,15 +271,8 @@ class Agents:
                     spans.append(future.span)
                     agent.spans.append(future.span)
                 tree.todo.append(future)
-        is_first = True
-        for index in ran.cancels:
-            if (unwanted := agent.futures.get(index)) is not None:
-                unwanted.unwanted, unwanted.span.cancelled_by = True, agent.cause
-                unwanted.cancels += 1
-                if is_first and unwanted.call.kind is not _SLEEP:
-                    unwanted.span.cancelled_first, is_first = True, False
-                if not replaying:
-                    tree.todo.append(unwanted)
+        if ran.cancels:
+            _note_cancels(agent, tree, ran)
         if ran.decided is not None:
             add_decision(agent.decided, *ran.decided)
             if not replaying:
@@ -582,6 +575,20 @@ def _mark(agent: AgentState, kind: str, index: int, at: float) -> None:
             Span(agent.start.agent, index, kind, kind, (), at, at, at, OK, cause=agent.cause)
         )
         agent.spans.append(spans[-1])
+
+
+def _note_cancels(agent: AgentState, tree: AgentTree, ran: AgentRan) -> None:
+    cause, awaited = ran.interrupted or (None, ())
+    is_first = True
+    for index in ran.cancels:
+        if (unwanted := agent.futures.get(index)) is not None:
+            unwanted.unwanted, unwanted.span.cancelled_by = True, agent.cause
+            unwanted.cancels += 1
+            was_awaited = cause != agent.cause or index in awaited
+            if is_first and was_awaited and unwanted.call.kind is not _SLEEP:
+                unwanted.span.cancelled_first, is_first = True, False
+            if agent.replayed_spans is None:
+                tree.todo.append(unwanted)
 
 
 def _note_return(agent: AgentState) -> None:

@@ -76,7 +76,7 @@ class Reporter:
             self._job, self._changes, self._calls,
             entry is not None, accepted, [*event.cancels], ended, event.more,
             event.unhandled, event.plain, event.unread, event.decided, event.returned,
-            event.restarting, event.bug,
+            event.restarting, event.bug, event.interrupted,
         )  # fmt: skip
         self._changes, self._calls, self._size = [], [], 0
         self._send(ran)

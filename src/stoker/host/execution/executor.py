@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from typing import cast
 
@@ -27,7 +27,7 @@ from stoker.host.execution.process import Loss
 from stoker.host.execution.remote import LOSSES_MAX, RemoteCheck, RemoteRun, place_for
 from stoker.host.execution.slices import Slices
 from stoker.host.execution.wire import WorkerKind
-from stoker.workflow.calls import Program
+from stoker.workflow.calls import Awaited, Program
 
 _CHECK_TRIES_MAX = 20
 
@@ -130,12 +130,12 @@ class AgentExecutor(Slices):
 
         await _check(attempt, place_for(value))
 
-    async def awaited_calls(self, task: AgentTask) -> Sequence[int]:
+    async def awaited_calls(self, task: AgentTask) -> Awaited:
         if (run := self._runs.get(task)) is None or run.halted or run.worker is None:
-            return ()
+            return Awaited()
         check = RemoteCheck(self.pool, run.tenant, run.agent)
         answer = await check.run(run.worker, partial(wire.ListAwaited, run=run.number))
-        return answer.awaited if isinstance(answer, wire.Checked) else ()
+        return answer.awaited if isinstance(answer, wire.Checked) else Awaited()
 
 
 async def _check(

@@ -12,7 +12,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from stoker.protocol.outcomes import Entry, Failure
-from stoker.workflow.calls import Call, Parked, RunEnded, RunStart
+from stoker.workflow.calls import Awaited, Call, Parked, RunEnded, RunStart
 
 NO_END = 1 << 62
 """The length of a journal that another host is still adding to."""
@@ -89,6 +89,8 @@ class AgentRan(Struct, gc=False):
     restarting: bool = False
     bug: bytes = b""
     """Both are as in `RunEnding`. Every piece has the bug."""
+    interrupted: tuple[int, Sequence[int]] | None = None
+    """`AgentRun.interrupted`, in a piece that has `cancels`."""
 
 
 class AgentParked(Struct, gc=False):
@@ -140,7 +142,7 @@ class Executor(Protocol):
     async def check_message(self, task: AgentTask, index: int, value: bytes) -> None:
         """Raises `BadRequest` if the receive call `index` could not take this value."""
 
-    async def awaited_calls(self, task: AgentTask) -> Sequence[int]:
+    async def awaited_calls(self, task: AgentTask) -> Awaited:
         """The open calls that it waits for. None are listed if that is not known."""
 
     async def run(self) -> None:

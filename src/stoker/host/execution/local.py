@@ -16,7 +16,7 @@ from stoker.host.execution.interface import (
 )
 from stoker.host.execution.playback import Playback
 from stoker.host.execution.slices import Slices
-from stoker.workflow.calls import Program
+from stoker.workflow.calls import Awaited, Program
 
 
 class LocalExecutor(Slices):
@@ -70,8 +70,8 @@ class LocalExecutor(Slices):
         if (run := self._runs.get(task)) is not None and run.run is not None and not run.halted:
             run.program.check_message(run.run, index, value)
 
-    async def awaited_calls(self, task: AgentTask) -> list[int]:
-        return run.awaited_calls() if (run := self._runs.get(task)) is not None else []
+    async def awaited_calls(self, task: AgentTask) -> Awaited:
+        return run.awaited_calls() if (run := self._runs.get(task)) is not None else Awaited()
 
     async def run(self) -> None:
         try:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from stoker.host.execution.fairness import SessionQueue
 from stoker.host.execution.interface import NO_END, AgentParked, AgentRan, AgentTask, StartAgent
 from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import AgentRun, Call, Fork, Parked, Program, RunStart
+from stoker.workflow.calls import AgentRun, Awaited, Call, Fork, Parked, Program, RunStart
 from stoker.workflow.rules import CONTRACT_RULES
 
 CALLS_A_PIECE = 32
@@ -64,8 +64,9 @@ class Playback:
                 return False
         calls: Sequence[Call] = run.calls
         cancels: Sequence[int] = ()
+        cut = None
         if run.cancels:
-            cancels = run.cancels.copy()
+            cancels, cut = run.cancels.copy(), run.interrupted
             run.cancels.clear()
         decided, run.decided = run.decided, None
         self.events += 1
@@ -75,7 +76,7 @@ class Playback:
                 self.calls_made += CALLS_A_PIECE
                 calls = calls[first : self._handed]
                 piece = AgentRan(self.task, entry, calls, cancels, None, True, decided=decided)
-                piece.bug = run.ending.bug
+                piece.bug, piece.interrupted = run.ending.bug, cut
                 self.on_ran(piece)
                 return True
             calls, self._handed = calls[first:], 0
@@ -84,7 +85,9 @@ class Playback:
         plain = self.task.start.loop_rules >= CONTRACT_RULES or run.is_plain()
         ending = run.ending
         news = run.unhandled(), plain, run.unread, decided, run.has_returned(), ending.restarting
-        self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news, ending.bug))
+        self.on_ran(
+            AgentRan(self.task, entry, calls, cancels, run.ended, False, *news, ending.bug, cut)
+        )
         return self.fed < self._stretch
 
     def extend(self, start: RunStart, replay_count: int) -> None:
@@ -105,8 +108,8 @@ class Playback:
             return None
         return restated(self.task, run.unread, run.has_returned(), run.ending.restarting)
 
-    def awaited_calls(self) -> list[int]:
-        return [] if self.run is None or self.halted else self.run.awaited_calls()
+    def awaited_calls(self) -> Awaited:
+        return Awaited() if self.run is None or self.halted else self.run.awaited_calls()
 
     def close(self) -> None:
         self.halted = True

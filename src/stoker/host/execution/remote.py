@@ -383,9 +383,8 @@ class RemoteRun:
         if part.decided is not None:
             add_decision(self._decided, *part.decided)
         news = part.more, part.unhandled, part.plain, part.unread, part.decided, part.returned
-        self._emit(
-            AgentRan(self.task, entry, calls, part.cancels, ended, *news, part.restarting, part.bug)
-        )
+        rest = part.restarting, part.bug, part.interrupted
+        self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, *news, *rest))
 
     def _park(self, reason: Parked) -> None:
         self.halt()

@@ -10,6 +10,7 @@ from msgspec import Struct
 from stoker.net.bulk import Weighers
 from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
 from stoker.workflow.calls import (
+    Awaited,
     Blocking,
     Call,
     OutcomeChanged,
@@ -158,6 +159,7 @@ class Ran(RanPart, tag=1):
     returned: bool
     restarting: bool
     bug: bytes
+    interrupted: tuple[int, Sequence[int]] | None
 
 
 class FetchJournal(_Wire, tag=2):
@@ -187,7 +189,7 @@ class NeedsMessages(_Wire, tag=5):
 class Checked(_Wire, tag=6):
     error_code: str = ""
     error: str = ""
-    awaited: Sequence[int] = ()
+    awaited: Awaited = Awaited()
     """The answer to `ListAwaited`."""
 
 

@@ -24,7 +24,7 @@ from stoker.host.execution.pipe import PipeToHost
 from stoker.host.execution.playback import Playback
 from stoker.observe.garbage import collections
 from stoker.protocol.outcomes import Entry, OutcomeStatus
-from stoker.workflow.calls import SLOW_REPLAY_S, MessagesDropped, Parked, Program, strayed
+from stoker.workflow.calls import SLOW_REPLAY_S, Awaited, MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
 
@@ -188,9 +188,8 @@ class AgentWorker:
                     self._add_check(job.playback.queue, order, check)
             case wire.ListAwaited():
                 job = self._jobs.get(order.run)
-                self.send(
-                    wire.Checked(order.job, awaited=job.playback.awaited_calls() if job else ())
-                )
+                awaited = job.playback.awaited_calls() if job else Awaited()
+                self.send(wire.Checked(order.job, awaited=awaited))
 
     def _feed(self, job: _HostedRun, feed: wire.Feed) -> None:
         playback = job.playback

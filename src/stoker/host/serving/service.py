@@ -533,9 +533,11 @@ class SessionService:
         with suppress(TimeoutError):
             async with asyncio.timeout(wait_s):
                 for agent in [each for each in live if len(each.futures) > 1][:ASKED_AGENTS_MAX]:
-                    awaited = set(await self._rt.executor.awaited_calls(agent))
+                    awaited, sleeps = map(set, await self._rt.executor.awaited_calls(agent))
                     for index, future in agent.futures.items():
                         future.span.awaited = index in awaited if awaited else None
+                        if index in sleeps:
+                            future.span.name = future.call.name
         _require_resident(shard, session)
 
     async def _chats_of(self, session: SessionState) -> list[tuple[str, ChatState]]:

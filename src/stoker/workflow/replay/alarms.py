@@ -19,6 +19,15 @@ def ends_a_sleep(timer: Callback) -> bool:
     return timer.function is _ENDS_A_SLEEP
 
 
+def ends_a_timeout(timer: Callback) -> bool:
+    """It is asyncio's or anyio's, or it cancels something. Any other callback may end a wait."""
+    function = timer.function
+    if asyncio.isfuture(getattr(function, "__self__", None)):
+        return bool(function.__name__ == "cancel")
+    module = getattr(function, "__module__", None) or ""
+    return module in ("asyncio.tasks", "asyncio.timeouts") or module.startswith("anyio.")
+
+
 class Alarms:
     __slots__ = ("_live_from", "out")
 
@@ -36,7 +45,7 @@ class Alarms:
         if last is not None and last.index >= self._live_from and last.at <= due:
             return None
         mark = fingerprint(CallKind.SLEEP, "sleep", repr(float(due)).encode())
-        args = b"{}" if ends_a_sleep(timer) else OF_A_TIMEOUT
+        args = OF_A_TIMEOUT if ends_a_timeout(timer) else b"{}"
         alarm = Call(pending.take_index(), CallKind.SLEEP, "sleep", args, mark, due, timer.cause)
         self.out[alarm.index] = alarm
         return alarm

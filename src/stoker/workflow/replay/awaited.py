@@ -1,36 +1,47 @@
 """Finds the calls that an agent is waiting for, which a timeline puts on its path."""
 
 import asyncio
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from functools import partial
 from typing import Any
 
 from stoker.workflow.calls import CallKind
-from stoker.workflow.replay.alarms import ends_a_sleep
+from stoker.workflow.replay.alarms import ends_a_sleep, ends_a_timeout
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import Callback
 from stoker.workflow.replay.receives import ReceiveFuture
 
-_SLEEPS_AND_TIMEOUTS = ("asyncio.futures", "asyncio.tasks", "asyncio.timeouts")
+_WAITERS = {
+    "_wait.<locals>._on_completion": "waiter",
+    "shield.<locals>._inner_done_callback": "outer",
+}
+"""asyncio's callbacks that end a wait, each with the variable in which it keeps that future."""
 
 
 def awaited_calls(
-    main: asyncio.Task[Any], open_: Collection[Work], timers: list[Callback], alarms: list[int]
+    roots: Iterable[Any],
+    open_: Collection[Work],
+    tasks: Iterable[asyncio.Task[Any]],
+    timers: list[Callback],
+    alarms: list[int],
 ) -> list[int]:
-    """Follow what the agent's own task awaits. `alarms` are the calls that ring its `timers`. The
+    """Follow what these tasks or futures await. `alarms` are the calls that ring the `timers`. The
     result is empty if there is no telling.
 
-    Any other plain future, as of `asyncio.wait`, a `TaskGroup` or an `Event`, does not show what
-    will end it. That is known only if one waiter has all the calls that anything waits for, and
-    no timer could end it but as a timeout."""
+    The future of an `Event`, a `Queue` or the agent's own code does not show what will end it. That
+    is known only if one waiter has all the calls that anything waits for, and no timer could end it
+    but as a timeout."""
     sleeps = {timer.args[0] for timer in timers if ends_a_sleep(timer)}
-    has_callback = any(
-        timer.function and getattr(timer.function, "__module__", "") not in _SLEEPS_AND_TIMEOUTS
-        for timer in timers
-    )
+    has_callback = any(timer.function and not _is_asyncios(timer) for timer in timers)
     watched = [work.future for work in open_ if work.future._callbacks]
-    waiters = {id(callback) for future in watched for callback, _ in future._callbacks or ()}
-    links: list[Any] = [main]
-    seen, sleeps_too = set[int](), False
+    waiters, enders = set[int](), defaultdict[int, list[Any]](list)
+    for future in (*watched, *tasks, *sleeps):
+        for callback, _ in future._callbacks or ():
+            enders[id(_ended_by(callback))].append(future)
+            if isinstance(future, Future):
+                waiters.add(id(callback))
+    links, seen, sleeps_too = [*roots], set[int](), False
     for link in links:
         if link is None or id(link) in seen:
             continue
@@ -47,9 +58,37 @@ def awaited_calls(
             sleeps_too = True
         elif hasattr(link, "_children"):
             links.append(link._children)
+        elif id(link) in enders:
+            links.append(enders[id(link)])
         elif not link.done():
             if len(waiters) + bool(sleeps) > 1 or has_callback:
                 return []
             links.append(watched)
             sleeps_too |= bool(sleeps)
     return [work.call.index for work in open_ if id(work.future) in seen] + alarms * sleeps_too
+
+
+def interrupted_by(timeout: Callback, main: asyncio.Task[Any]) -> Any:
+    """The task or the future whose wait it ends."""
+    owner = getattr(timeout.function, "__self__", None)
+    if asyncio.isfuture(owner):
+        return owner
+    if getattr(timeout.function, "__name__", "") == "_release_waiter":
+        return timeout.args[0]
+    return getattr(owner, "_task", None) or getattr(owner, "_host_task", None) or main
+
+
+def _is_asyncios(timer: Callback) -> bool:
+    return ends_a_sleep(timer) or ends_a_timeout(timer)
+
+
+def _ended_by(callback: Any) -> Any:
+    """The future that it ends, if it is a callback of `wait`, `wait_for`, `shield` or a group."""
+    if isinstance(callback, partial) and callback.func is vars(asyncio.tasks)["_release_waiter"]:
+        return callback.args[0]
+    if isinstance(group := getattr(callback, "__self__", None), asyncio.TaskGroup):
+        return group._on_completed_fut  # type: ignore[attr-defined]
+    is_asyncios = getattr(callback, "__module__", "") == "asyncio.tasks"
+    if is_asyncios and (name := _WAITERS.get(callback.__qualname__)):
+        return callback.__closure__[callback.__code__.co_freevars.index(name)].cell_contents
+    return None
