@@ -116,6 +116,25 @@ async def test_a_crowd_that_wakes_takes_turns_in_memory(c):
     assert c.fullest < 1 and c.counters()["loads_held_for_memory"]
 
 
+@simulated(hosts=1, policy="blind")
+async def test_turns_that_grow_take_turns_and_all_end(c):
+    @c.app.tool
+    async def piece() -> str:
+        await asyncio.sleep(2)
+        return "x" * (SIZE // 40)
+
+    @c.app.agent
+    async def grows() -> None:
+        count = await stoker.receive(int)
+        stoker.emit(sum([len(await piece()) for _ in range(count)]))
+        await stoker.receive()
+
+    await begin(c)
+    sessions = [await c.user.open("grows") for _ in range(36)]
+    assert await asyncio.gather(*(turn(each, 40) for each in sessions)) == [SIZE] * 36
+    assert budget.SPENT < c.fullest < 1 and c.counters()["turns_held_by_host"]
+
+
 @pytest.mark.parametrize(("bytes_for_each", "size"), [(222, SIZE), (1, MEMORY)])
 @simulated(hosts=1, policy="blind")
 async def test_a_host_that_is_nearly_empty_lets_a_large_session_wake(c, bytes_for_each, size):

@@ -454,7 +454,7 @@ class Host:
             self._peers.viewed_at = rt.live.note_viewer(self._peers.viewed_at)
             is_replaying = self._owned_shards.takeovers.busy or self._follower.busy
             if not is_replaying:  # A replay takes all that is spare.
-                self._admission.concurrency.on_tick(late_s, rt.executor.is_behind(), now)
+                self._admission.on_tick(late_s)
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))
             members = self._membership.members.values()

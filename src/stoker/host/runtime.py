@@ -79,7 +79,7 @@ class Runtime:
         self.state.tenants, self.state.errors = ctx.tenants, ctx.errors
         self.executor: Executor = open_executor(programs, self._on_agent, ctx.counters, workers)
         meter = Meter(self.executor.worker_orders) if workers else None
-        self.budget = Budget(ctx, self.state, meter)
+        self.budget = Budget(ctx, self.state, meter, self.handle)
         self.shards: dict[int, Shard] = {}
         self.on_turn_finished: Callable[[SessionState, list[Span], float], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None

@@ -159,6 +159,7 @@ def _of_host(stats: HostStats) -> Iterator[Metric]:
     yield _histogram("turn_slowdown", text, stats.slowdowns)
     text = "From a watched turn's acceptance until its host has its first text from a model."
     yield _histogram("first_token_seconds", text, stats.first_tokens_s)
+    yield _gauge("turns_in_line", "Turns that wait for room on this host.", gauge.turns_in_line)
 
 
 def render_cluster(overview: Overview) -> bytes:

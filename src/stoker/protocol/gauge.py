@@ -18,6 +18,10 @@ class Gauge(Struct, array_like=True, frozen=True):
     inherits_bytes: int = 0
     inherits_load: float = 0.0
     """Both are its part of the largest other host, should that be lost."""
+    turns_in_line: int = 0
+    """Those that wait until it has room for them."""
+    excess: float = 0.0
+    """The same, for each turn that runs."""
 
     def share_of_memory(self, size: float) -> float:
         return size / self.memory_limit if self.memory_limit else 0.0

@@ -2,7 +2,8 @@
 
 It puts resting sessions out sooner, hands shards on, and refuses new sessions. Those three count
 what it would inherit from a lost host. Only when its own memory is nearly spent does a session that
-has been admitted wait to come into it, whether it wakes or is inherited.
+has been admitted wait: first to come into memory, whether it wakes or is inherited, and then to
+start its next step.
 """
 
 import asyncio
@@ -18,12 +19,15 @@ from stoker.errors import Unavailable
 from stoker.host.budget.holdings import AGENT_BYTES, SESSION_BYTES, InUse, Weights, weigh
 from stoker.host.budget.meter import Meter, Reading
 from stoker.host.budget.sharing import Peer, Share, inheritance
+from stoker.host.core.events import TurnsLimited
 from stoker.host.core.state import HostState, SessionState
 from stoker.protocol.gauge import Gauge
 
 REVIEW_S = 1.0
-PUT_OUT_FROM, PUT_OUT_ALL, REFUSE_FROM, SPENT = 0.5, 0.7, 0.75, 0.85
+PUT_OUT_FROM, PUT_OUT_ALL, REFUSE_FROM, SPENT, FULL = 0.5, 0.7, 0.75, 0.85, 0.95
 """Shares of its memory."""
+ROOMY, ROOMY_REVIEWS = 0.25, 5
+"""While its processes take under this share, it weighs its sessions only once in so many."""
 REST_S_MIN = 2.0
 LOAD_MAX = 0.9
 INHERITED_LOAD_COUNTS = 0.5
@@ -39,6 +43,7 @@ COPIES_MIN, COPIES_MAX = 2.0, 3.0
 more or less has few sessions to go by."""
 NO_MEMORY = "the session's host has no memory to spare until some of its turns have ended"
 SHORT = "{} needs {:.0%} of its memory, with what it may inherit, so it refuses new sessions."
+IN_LINE = "{} is short of {}, so {} of its turns wait for others to end. Add hosts."
 
 
 class Room(asyncio.Future[None]):
@@ -50,7 +55,13 @@ class Room(asyncio.Future[None]):
 class Budget:
     """A simulation has no `meter`. Its hosts use what their sessions weigh, and have no load."""
 
-    def __init__(self, ctx: NodeContext, state: HostState, meter: Meter | None) -> None:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        state: HostState,
+        meter: Meter | None,
+        tell: Callable[[TurnsLimited], None],
+    ) -> None:
         self.gauge = Gauge(ctx.node.memory_bytes)
         self.share = Share()
         self.sessions_by_memory = self.sessions_by_load = inf
@@ -58,7 +69,9 @@ class Budget:
         self.copies: Callable[[], Iterable[SessionState]] = tuple
         """Gives the sessions that it keeps as a standby."""
         self.lag_s: Callable[[], float] = float
-        self._ctx, self._state, self._meter = ctx, state, meter
+        self._ctx, self._state, self._meter, self._tell = ctx, state, meter, tell
+        self._turns_by_memory = self._turns_by_load = inf
+        self._reviews = 0
         self._now = asyncio.get_running_loop().time
         self._in_use: InUse | None = None
         self._bytes_for_each = 1.0
@@ -140,23 +153,28 @@ class Budget:
             await asyncio.sleep(REVIEW_S)
 
     async def _measure(self, is_moving: bool) -> None:
-        limit, base, load = self._ctx.node.memory_bytes, 0, 0.0
+        limit, base, load, promised = self._ctx.node.memory_bytes, 0, 0.0, self._promised
         if self._meter is None:
-            weights = self._weigh() if limit else Weights()
+            weights = await self._weigh() if limit else Weights()
         elif (reading := await self._meter.read()) is None:
             return
         else:
-            within_reach, weights = reading.resident + reading.shared + reading.free, self._weigh()
-            limit, load = min(limit or within_reach, within_reach), self._load(reading, is_moving)
-            self._in_use = self._in_use or InUse(reading.resident)
+            size, load = reading.resident + reading.shared, self._load(reading, is_moving)
+            limit = min(limit or size + reading.free, size + reading.free)
+            self._reviews += 1
+            if self._in_use and size + promised < ROOMY * limit and self._reviews % ROOMY_REVIEWS:
+                self.gauge = replace(self.gauge, load=load)
+                return
+            weights, self._in_use = await self._weigh(), self._in_use or InUse(reading.resident)
             self._bytes_for_each = self._in_use.bytes_for_each(reading.resident, sum(weights))
             base = self._in_use.base + reading.shared
         working, resting, copies = (int(each * self._bytes_for_each) for each in weights)
         used = base + working + resting + copies
-        self.gauge, self._promised = Gauge(limit, used, working, resting, copies, load), 0
+        self.gauge = Gauge(limit, used, working, resting, copies, load)
+        self._promised -= promised
 
-    def _weigh(self) -> Weights:
-        return weigh(self._state.shards.values(), self.copies())
+    async def _weigh(self) -> Weights:
+        return await weigh([*self._state.shards.values()], self.copies)
 
     def _load(self, reading: Reading, is_moving: bool) -> float:
         now, busy_s = self._now(), self._ctx.cpu_s() + reading.waited_s
@@ -168,9 +186,12 @@ class Budget:
 
     def _review(self, weight: int, others: Sequence[Peer], is_moving: bool) -> None:
         size, load = inheritance(weight, others)
+        in_line, inherits_load = self._state.turns_in_line, INHERITED_LOAD_COUNTS * load
+        running = max(len(self._state.working) - in_line, 1)
         gauge = self.gauge = replace(
-            self.gauge, inherits_bytes=size, inherits_load=INHERITED_LOAD_COUNTS * load
-        )
+            self.gauge, inherits_bytes=size, inherits_load=inherits_load,
+            turns_in_line=in_line, excess=in_line / running,
+        )  # fmt: skip
         self.share.review(gauge, [each for its, each in others if its], is_moving)
         needs = gauge.memory - gauge.share_of_memory(gauge.resting_bytes)
         self.sessions_by_memory = self._fitting(needs)
@@ -181,6 +202,28 @@ class Budget:
         if needs > REFUSE_FROM:
             self._ctx.warnings["memory"] = SHORT.format(self._ctx.node.name, needs)
         self._let_in()
+        self._review_turns()
+
+    def limit_turns(self, by_load: float) -> None:
+        self._turns_by_load = by_load
+        self._tell(TurnsLimited(min(by_load, self._turns_by_memory), is_strict=False))
+
+    def _review_turns(self) -> None:
+        """Working sessions grow. From `SPENT` on ever fewer may, so that some end and make room.
+        The count falls steeply, or all would grow a little and none would end."""
+        state, gauge, warnings = self._state, self.gauge, self._ctx.warnings
+        left = (FULL - gauge.share_of_memory(gauge.memory_used)) / (FULL - SPENT)
+        if is_short := left < 1:
+            self._turns_by_memory = max(left**3 * len(state.working), 1)
+            most = min(self._turns_by_memory, self._turns_by_load)
+            self._tell(TurnsLimited(most, is_strict=True))
+        elif self._turns_by_memory < inf:
+            self._turns_by_memory = inf
+            self.limit_turns(self._turns_by_load)
+        warnings.pop("turns", None)
+        if count := state.turns_in_line:
+            scarce = "memory" if is_short else "CPU"
+            warnings["turns"] = IN_LINE.format(self._ctx.node.name, scarce, count)
 
     def _fitting(self, needs: float) -> float:
         """How many working sessions would take that share of its memory to `REFUSE_FROM`, if the

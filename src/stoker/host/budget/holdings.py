@@ -1,6 +1,7 @@
 """What a host's sessions take of its memory."""
 
-from collections.abc import Iterable
+import asyncio
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from stoker.host.core.state import SessionState, ShardState
@@ -8,6 +9,7 @@ from stoker.host.core.state import SessionState, ShardState
 SESSION_BYTES, AGENT_BYTES, ROW_BYTES = 10_000, 30_000, 1500
 """Besides their values. Only the proportions matter on a real host, which measures the whole."""
 GROWTH = 1.01
+SLICE_SESSIONS, SLICE_GAP_S = 300, 0.002
 
 
 def can_rest(session: SessionState) -> bool:
@@ -31,13 +33,16 @@ def _weight_of(session: SessionState) -> int:
     return SESSION_BYTES + AGENT_BYTES * agents + session.history.loaded_size
 
 
-def weigh(shards: Iterable[ShardState], copies: Iterable[SessionState]) -> Weights:
-    sizes = [0, 0]
+async def weigh(shards: list[ShardState], copies: Callable[[], Iterable[SessionState]]) -> Weights:
+    """All at once, the sessions of a busy host would hold its loop for 30 ms."""
+    sizes, count = [0, 0], 0
     for shard in shards:
         sizes[0] += ROW_BYTES * len(shard.rows)
-        for session in shard.sessions.values():
+        for session in [*shard.sessions.values()]:
             sizes[can_rest(session)] += _weight_of(session)
-    return Weights(sizes[0], sizes[1], sum(map(_weight_of, copies)))
+            if not (count := count + 1) % SLICE_SESSIONS:
+                await asyncio.sleep(SLICE_GAP_S)
+    return Weights(sizes[0], sizes[1], sum(map(_weight_of, copies())))
 
 
 class InUse:

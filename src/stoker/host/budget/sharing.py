@@ -10,7 +10,8 @@ Peer = tuple[int, Gauge]
 
 HAND_ON_BELOW = 0.4
 """A host with more room than this keeps its shards, however idle the others are."""
-FULLER = 1.25
+FULLER, TAKES_BELOW = 1.25, 0.85
+"""A move costs its heir a replay, so none is made while the others are nearly full too."""
 SHARE_MIN, CUT_MAX, RETURN = 1 / 8, 0.7, 1.15
 SETTLE_REVIEWS, RETURN_REVIEWS = 5, 30
 
@@ -34,9 +35,9 @@ class Share:
 
     def review(self, own: Gauge, others: Sequence[Gauge], is_moving: bool) -> None:
         """While shards move, no gauge shows what their hosts will have."""
-        fill = 1 - own.room
-        usual = fmean([1 - each.room for each in others] or [fill])
-        is_fuller = own.room < HAND_ON_BELOW and fill > FULLER * usual
+        fill = 1 - own.room + own.excess
+        usual = fmean([1 - each.room + each.excess for each in others] or [fill])
+        is_fuller = own.room < HAND_ON_BELOW and fill > FULLER * usual and usual < TAKES_BELOW
         is_emptier = fill <= usual or RETURN * fill < 1 - HAND_ON_BELOW
         self._fuller = (self._fuller + 1) * (is_fuller and not is_moving)
         self._emptier = (self._emptier + 1) * (is_emptier and not is_moving)

@@ -243,11 +243,15 @@ class CallHandler:
         for pool, queue in list(tree.held.items()):
             for _ in range(min(count, len(queue), self._room(tree, pool))):
                 self._start(tree, future := queue.popitem(last=False)[0])
+                if future.step is not None and tree.let_in_s > future.ready_s:
+                    future.step.gated_s = tree.let_in_s - future.ready_s
                 _note_unsent(tree, future)
             if not queue:
                 del tree.held[pool]
 
     def _room(self, tree: AgentTree, pool: str) -> int:
+        if tree.in_line:
+            return 0
         slots = 0 if tree.narrowed and pool == SANDBOX_POOL else self._state.fleet.slots[pool]
         return slots + STEPS_BEYOND_SLOTS - tree.in_flight[pool]
 
@@ -270,7 +274,7 @@ class CallHandler:
 
     def offer(self, tree: AgentTree, future: FutureState) -> None:
         """Start a model's or a tool's call, or hold it until its pool has room."""
-        if tree.steps >= STEPS_BEYOND_SLOTS or tree.held:
+        if tree.steps >= STEPS_BEYOND_SLOTS or tree.held or tree.in_line:
             call = future.call
             pool = SANDBOX_POOL if call.chat is None else call.name
             running = tree.heard is not None and future.owner.key(".", call.index) in tree.heard

@@ -259,6 +259,14 @@ class TenantsPaused(Struct):
     """The paused tenants whose agents' results wait too."""
 
 
+class TurnsLimited(Struct):
+    """So many turns may run, and the others wait in line."""
+
+    most: float
+    is_strict: bool
+    """It also holds those that have begun."""
+
+
 # Time
 
 
@@ -302,6 +310,6 @@ Event = (
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused
-    | Tick | TimeUp | Flush
+    | TurnsLimited | Tick | TimeUp | Flush
     | DirectCalled | CallerLeft
 )  # fmt: skip

@@ -32,6 +32,8 @@ def check(state: HostState) -> None:
             steps += 1
     assert steps == sum(step.session.shard.owned for step in state.steps.values())
     assert all(step.phase is UNPLACED for step in state.unplaced)
+    in_line = [each for each in state.working.values() if each.tree and each.tree.in_line]
+    assert len(in_line) == state.turns_in_line
     for index in (state.working, state.bound):
         for session in index.values():
             assert not session.shard.owned or session.shard.sessions[session.id] is session

@@ -113,6 +113,7 @@ class HostCore:
             ev.MembershipChanged: self._on_membership,
             ev.Directed: self._on_directed,
             ev.TenantsPaused: self._on_paused,
+            ev.TurnsLimited: lambda e: turns.line.limit(e.most, e.is_strict),
             ev.Tick: self._on_tick,
             ev.TimeUp: self._on_time_up,
             ev.Flush: self._on_flush,

@@ -485,6 +485,7 @@ class SessionHandler:
         if not session.clean_up_limit:
             session.clean_up_limit = session.history.size + session.unsettled_bytes + CLEAN_UP_BYTES
             session.earlier_room = CLEAN_UP_BYTES
+        self._turns.line.let_in(session)
         self.unpause(session)  # It cannot end before the events that a pause has held back.
 
     def close(self, session: SessionState, state: Ending, value: bytes = b"") -> None:

@@ -136,6 +136,10 @@ class AgentTree:
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     """Its steps in the table, by pool."""
     steps: int = 0
+    in_line: bool = False
+    """Its host has no room for its turn, so its steps are `held`."""
+    let_in_s: float = 0.0
+    """When it last left that line."""
     narrowed: bool = False
     """Its tool calls are so brief that it may have only a few in flight."""
     receivers: deque[FutureState] = field(default_factory=deque)
@@ -607,6 +611,8 @@ class HostState:
     shards: dict[int, ShardState] = field(default_factory=dict)
     working: dict[str, SessionState] = field(default_factory=dict)
     """Sessions in a turn, by uid."""
+    turns_in_line: int = 0
+    """How many of those wait for room on this host."""
     bound: dict[str, SessionState] = field(default_factory=dict)
     """Sessions that have a binding, by uid."""
     steps: dict[str, StepState] = field(default_factory=dict)

@@ -3,6 +3,7 @@
 from collections import OrderedDict
 
 from stoker.host.core.effects import Outbox, TurnEnded
+from stoker.host.core.line import Line
 from stoker.host.core.state import AgentState, HostState, SessionState
 from stoker.host.core.timelines import Timelines
 from stoker.policy.interface import AgentInfo, TurnInfo
@@ -14,6 +15,7 @@ UNLOADED_MAX = 65_536
 class Turns:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self.timelines = Timelines(state, outbox)
+        self.line = Line(state)
         self._state = state
         self._outbox = outbox
         self._unloaded: OrderedDict[str, dict[str, str]] = OrderedDict()
@@ -35,6 +37,7 @@ class Turns:
                 and not (session.tree and session.tree.first),
             )  # fmt: skip
             state.working[session.uid] = session
+            self.line.on_began(session)
             state.policy.turn_began(session.turn, now)
         return session.turn
 
@@ -52,6 +55,7 @@ class Turns:
         if turn.slowdown:
             state.slowdowns.add(turn.slowdown)
         del state.working[session.uid]
+        self.line.on_ended(session)
         session.turn, session.quiet_since = None, session.history.updated_at
         quiet_s = session.wall(state.now, state.wall) - session.quiet_since
         if finished or session.finishing or not session.turn_s:  # or it has only been replayed

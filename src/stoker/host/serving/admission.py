@@ -27,6 +27,13 @@ class AdmissionControl:
         self._due_s: OrderedDict[tuple[str, str], float] = OrderedDict()
         """When each session that is in the policy's line was told to come back."""
 
+    def on_tick(self, late_s: float) -> None:
+        rt, concurrency = self._rt, self.concurrency
+        before, under_way = concurrency.limit, (rt.state.turns_in_line, len(rt.state.steps))
+        concurrency.on_tick(late_s, rt.executor.is_behind(), rt.now(), *under_way)
+        if concurrency.limit != before:
+            rt.budget.limit_turns(concurrency.limit)
+
     def admit(
         self,
         session: str,
