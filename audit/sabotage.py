@@ -42,6 +42,7 @@ EDITS = {
             "(set() if self._tree.stamps else self._differing()) |",
         )
     ],
+    "groups": [("api/grants.py", "group_of(id) == self.group if", "True if")],
     "links": [("host/files/borrowing.py", "await self._make_links(names, found)", "pass")],
     "link-tenants": [
         ("host/files/borrowing.py", "session.tenant, source.name", "None, source.name")

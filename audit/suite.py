@@ -55,6 +55,7 @@ JOBS = [
     _probes("hosts_and_their_blobs"),
     _probes("committed_files"),
     _probes("lost_shells"),
+    _probes("user_tokens_in_a_storm"),
     _probes("restored_questions"),
     _probes("lost_workers", "changed_files_and_lost_workers"),
     _probes("other_ways_to_fill"),

@@ -27,6 +27,7 @@ from audit.probes import (
     silence,
     space,
     storms,
+    visitors,
     workflows,
 )
 from audit.probes.lab import Lab
@@ -38,6 +39,7 @@ _MODULES = (
     blobs,
     space,
     guards,
+    visitors,
     client,
     door,
     neighbours,
