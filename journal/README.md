@@ -197,6 +197,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Tokens for a product's users](user-tokens.md)
 - [Nodes that join with a name and an address](joining-nodes.md)
 - [The slots that a pool wants](slots-wanted.md)
+- [What tenants hold, added up over many hosts](sums-of-many-hosts.md)
 - [Making a watched token cheap](cheap-tokens.md)
 - [A server must serve its pool's model](the-pool-s-model.md)
 - [Servers that do not say what they are](unknown-servers.md)

@@ -24,4 +24,4 @@ The target was 20 ms. A cluster with few shards scans more rows for each listing
 
 **Paging by recency** needs the last session's time as well as its id, since that session may have been updated between two pages. A session that is updated meanwhile moves to the front, and so can be missed by a listing of several pages.
 
-**Left for later.** Labels cannot be changed, so a title that a model writes after the first turn has no place yet. Tokens for one group, and a session's own usage in its status, are not built.
+**Left for later.** Labels cannot be changed, so a title that a model writes after the first turn has no place yet.

@@ -31,9 +31,6 @@ GARBAGE_SHARE = 1 / 20
 """Of the blobs' quota: more than this is worth an early sweep."""
 NOTICE_BYTES_FIRST = MIB
 """The same for one host, until a quota is known."""
-UNSEEN_HOSTS_MAX = 4
-"""A tenant's large results can reach every host in the same moment. So each host counts the records
-that it has yet to commit as if the others had as many, up to this many times."""
 
 
 class SpaceMonitor:
@@ -56,8 +53,7 @@ class SpaceMonitor:
 
     def count_hosts(self, count: int) -> None:
         """So many hosts share what may be stored before the others know of it."""
-        self._hosts = count or 1
-        self._accounts.waiting_times = min(self._hosts, UNSEEN_HOSTS_MAX)
+        self._accounts.hosts = count or 1
 
     def is_informed(self) -> bool:
         """Until then it knows of no pause, and the sessions that it took would store all that
@@ -111,7 +107,7 @@ class SpaceMonitor:
     def _allowance(self) -> float:
         spaces = self._accounts.spaces
         quota = min((each.quota_bytes for each in spaces if each.quota_bytes), default=0)
-        return UNSEEN_SHARE * quota / self._hosts or NOTICE_BYTES_FIRST
+        return UNSEEN_SHARE * quota / self._accounts.hosts or NOTICE_BYTES_FIRST
 
     def _on_growth(self) -> None:
         """The core may be in the middle of an event, so the rest waits for a turn of the loop."""

@@ -24,6 +24,7 @@ from stoker.host.storage.usage import (
     Links,
     StorageChanges,
     StoredBytes,
+    Totals,
     UsageMeter,
 )
 from stoker.ledger.interface import TXN_OPS_MAX, Items, Put, Range, Write
@@ -31,8 +32,14 @@ from stoker.protocol import stored
 
 logger = logging.getLogger(__name__)
 
-TENANTS_MAX = 500
-"""A host reports only its largest. What the others hold counts as overhead."""
+TENANTS_MIN, TENANTS_MAX = 16, 500
+"""A host names only its largest tenants, since every host reads every sum at each growth."""
+UNNAMED_SHARE = 1 / 32
+"""Of the free space: the most of one tenant's bytes that all hosts together leave unnamed. A tenant
+is held back only at several times the free space. See journal/sums-of-many-hosts.md."""
+UNSEEN_HOSTS_MAX = 4
+"""A tenant's large results can reach every host in the same moment. So each host counts the records
+that it has yet to commit as if the others had as many, up to this many times."""
 _WAITING = "waiting"
 
 
@@ -45,22 +52,25 @@ class HostStorageUsage(Struct, array_like=True):
     """The bytes of each shard that has any."""
 
 
-def _largest(sizes: dict[str, int]) -> dict[str, int]:
-    return dict(nlargest(TENANTS_MAX, sizes.items(), itemgetter(1)))
+def _largest(totals: Totals, least: float) -> tuple[dict[str, int], int]:
+    """Return the tenants to name, and what the others hold."""
+    count = min(sum(size >= least for size in totals.by_tenant.values()), TENANTS_MAX)
+    named = dict(nlargest(max(count, TENANTS_MIN), totals.by_tenant.items(), itemgetter(1)))
+    return named, totals.total - sum(named.values())
 
 
 def _scaled(usage: BytesByTenant, share: float) -> BytesByTenant:
     chunks, log = ({k: int(v * share) for k, v in it.items()} for it in (usage.chunks, usage.log))
-    return BytesByTenant(chunks, log, usage.paused, usage.full)
+    unnamed = int(usage.unnamed_chunks * share), int(usage.unnamed_log * share)
+    return BytesByTenant(chunks, log, usage.paused, usage.full, *unnamed)
 
 
 class Accounts:
-    def __init__(self, incarnation: str, waiting_times: int) -> None:
-        """This host judges its records that have yet to commit as if it had them so many times."""
+    def __init__(self, incarnation: str, hosts: int) -> None:
         self.ledger, self.blobs = self.spaces = Space(), Space(kind=BLOB_STORE)
         self.growth = LogGrowth()
         self._key = HOLDINGS + incarnation.encode()
-        self.waiting_times = waiting_times
+        self.hosts = hosts
         self._meters: dict[int, UsageMeter] = {}
         """Of the shards that this host owns and has read."""
         self._own = Space(), Space()
@@ -140,13 +150,7 @@ class Accounts:
         """What to store after a `recount`."""
         spent = [key for key, it in self._others.items() if len(self._moved[key]) == len(it.epochs)]
         writes: list[Write] = [*map(Range.key, spent[: TXN_OPS_MAX // 2])]
-        usages = (
-            BytesByTenant(
-                _largest(own.chunks.by_tenant), _largest(own.log.by_tenant),
-                space.verdict.paused[:TENANTS_MAX], space.verdict.full,
-            )
-            for own, space in zip(self._own, self.spaces, strict=True)
-        )  # fmt: skip
+        usages = map(self._reported, self._own, self.spaces)
         sizes = self._sizes | {n: size for n, it in self._meters.items() if (size := it.size)}
         value = stored.encode(HostStorageUsage(StoredBytes(*usages), self._epochs, sizes))
         if self._epochs and value != self._published:
@@ -157,6 +161,15 @@ class Accounts:
     def on_stored(self, writes: list[Write]) -> None:
         if isinstance(writes[-1], Put):
             self._published = writes[-1].value
+
+    def _reported(self, own: Space, space: Space) -> BytesByTenant:
+        taken = max(space.used_bytes, space.chunks.total + space.log.total)
+        least = UNNAMED_SHARE * (space.quota_bytes - taken) / self.hosts / 2
+        (chunks, other_chunks), (log, other_log) = (
+            _largest(totals, least) for totals in (own.chunks, own.log)
+        )
+        paused, full = space.verdict.paused[:TENANTS_MAX], space.verdict.full
+        return BytesByTenant(chunks, log, paused, full, other_chunks, other_log)
 
     def _take_changes(self) -> None:
         self._changes.spilled.update(self._changes.log)  # The log is on its way to blobs too.
@@ -169,9 +182,10 @@ class Accounts:
             sizes.clear()
 
     def _count_waiting(self, *waiting: Counter[str]) -> None:
+        times = min(self.hosts, UNSEEN_HOSTS_MAX)
         for own, space, sizes in zip(self._own, self.spaces, waiting, strict=True):
             own.update(_WAITING, BytesByTenant({}, sizes))
-            judged = {tenant: size * self.waiting_times for tenant, size in sizes.items()}
+            judged = {tenant: size * times for tenant, size in sizes.items()}
             space.update(_WAITING, BytesByTenant({}, judged))
 
     def _keep(self, shard: int, held: StoredBytes) -> None:

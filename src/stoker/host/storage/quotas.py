@@ -86,6 +86,8 @@ class Space:
             self._parts[part] = usage
         self.chunks.replace(old.chunks, usage.chunks)
         self.log.replace(old.log, usage.log)
+        self.chunks.total += usage.unnamed_chunks - old.unnamed_chunks
+        self.log.total += usage.unnamed_log - old.unnamed_log
         self._pausing.pop(part, None)
         if usage.paused or usage.full:
             self._pausing[part] = usage

@@ -28,6 +28,9 @@ class BytesByTenant(Struct, array_like=True):
     """The tenants that the host has paused for what they hold there."""
     full: bool = False
     """Whether it has paused all tenants because that is full."""
+    unnamed_chunks: int = 0
+    unnamed_log: int = 0
+    """What the tenants hold that a host's sum is too short to name."""
 
 
 class StoredBytes(NamedTuple):
