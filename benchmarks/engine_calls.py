@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 from stoker.cluster.configuration.layout import free_port
 from stoker.cluster.machine.processes import ChildProcess
@@ -21,14 +22,23 @@ from stoker.standins.spec import ModelSpec
 from stoker.standins.text import instruction, text
 
 AT_ONCE = 32
-CASES = [(1, False, 6400), (40, False, 6400), (400, False, 1280), (40, True, 1280)]
+CASES = [
+    (1, False, 6400),
+    (40, False, 6400),
+    (400, False, 1280),
+    (40, True, 1280),
+    (1000, False, 320),
+    (1000, True, 320),
+]
 """Messages of 500 tokens, whether to stream, and calls."""
 
 
 async def measure(engine, server, count, stream, calls):
     contents = [text(n, 500) + instruction(150) for n in range(count)]
     messages = [msgspec.json.encode({"role": "user", "content": each}) for each in contents]
-    completion = Completion("chat", messages, b"{}", on_text=len if stream else None)
+    completion = Completion("chat", messages, b"{}")
+    if stream:
+        completion = replace(completion, on_text=len, is_watched=lambda: True)
 
     async def call_on():
         for _ in range(calls // AT_ONCE):
@@ -44,12 +54,11 @@ async def measure(engine, server, count, stream, calls):
 
 async def run(folder):
     port, path = free_port(), folder / "fleet.json"
-    path.write_bytes(
-        msgspec.json.encode(FleetSpec([Served("m", port, ModelSpec(time_factor=0.01))]))
-    )
+    spec = ModelSpec(time_factor=0.01, cache_tokens=10**8, adapter="vllm", by_token=True)
+    path.write_bytes(msgspec.json.encode(FleetSpec([Served("m", port, spec)])))
     child = ChildProcess([sys.executable, "-m", "stoker.standins", str(path)], folder / "log")
     url = f"http://127.0.0.1:{port}"
-    engine = open_engine(InstanceConfig(name="m", pool="p", engine="standin", url=url))
+    engine = open_engine(InstanceConfig(name="m", pool="p", engine="vllm", url=url))
     try:
         while not await engine.describe():  # noqa: ASYNC110
             await asyncio.sleep(0.2)

@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from stoker.control.chats import Chats
+from stoker.control.chats import RESTING_BYTES_MAX, RESTING_S, Chats
 from stoker.control.effects import Retain, SetAlarm, StartWarm
 from stoker.limits import MIB
 from stoker.policy.interface import Evict, Rank, Warm
@@ -204,6 +204,23 @@ def test_chats_are_bounded_by_bytes():
         chats.check_invariants()
     assert chats.get("99") and not chats.get("0")
     assert chats.bytes <= 8 * MIB
+
+
+def test_large_caches_do_not_keep_the_text_of_every_resting_chat():
+    chats = Chats(Instance("a", "pool", 1, cache_tokens=10**9))
+    message = bytes(MIB)
+    held = [chats.extend(prompt([], message, chat=str(n)), lend=n == 0) for n in range(100)]
+    chats.tick(RESTING_S - 1)
+    assert chats.bytes > 100 * MIB
+    chats.extend(prompt([], message, chat="1"), lend=False)
+    chats.tick(RESTING_S + 1)
+    chats.check_invariants()
+    assert (
+        chats.bytes <= RESTING_BYTES_MAX and chats.get("0") and chats.get("1") and chats.get("99")
+    )
+    assert not chats.get("2") and held[2].messages == [b""] and held[0].messages == [message]
+    chats.extend(prompt([], message, chat="2"), lend=False)
+    assert chats.warming_prompt(Warm("2", held[2], 0, None)) is None
 
 
 def test_an_evicted_chat_is_forgotten_unless_a_step_has_it(rig):

@@ -16,6 +16,9 @@ from stoker.protocol.transcript import Transcript
 _BYTES_MIN = 8 * MIB
 _BYTES_PER_CACHE_TOKEN = 10
 """About two and a half times the text that the engine can cache."""
+RESTING_S, RESTING_BYTES_MAX = 120.0, 64 * MIB
+"""Past this size, only the chats that have been used within this time are kept. Large caches would
+otherwise keep the text of every user who is thinking. See journal/long-chats-on-model-nodes.md."""
 _ENTRY_BYTES = 512
 _REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "prediction", "response_format")
 
@@ -31,6 +34,7 @@ class _RememberedChat:
     lent: bool = False
     """A step is using the transcript, and may append its reply."""
     warmable: bool = True
+    used_s: float = 0.0
 
 
 def cut_text(messages: Sequence[bytes], size: int) -> list[bytes]:
@@ -60,6 +64,18 @@ class Chats:
         tokens = max(instance.cache_tokens, instance.host_cache_tokens, instance.store_tokens // 2)
         self._bytes_max = max(_BYTES_MIN, _BYTES_PER_CACHE_TOKEN * tokens)
         self.bytes = 0
+        self._now = 0.0
+
+    def tick(self, now: float) -> None:
+        self._now = now
+        while self.bytes > RESTING_BYTES_MAX:
+            name, chat = next(iter(self._chats.items()))
+            if now < chat.used_s + RESTING_S:
+                break
+            if chat.lent:
+                self._touch(name, chat)
+            else:
+                self.forget(name)
 
     def get(self, name: str) -> Transcript | None:
         chat = self._chats.get(name)
@@ -98,6 +114,8 @@ class Chats:
         chat = self._chats.pop(name, None)
         if chat is not None:
             self.bytes -= chat.charged_bytes
+            if not chat.lent:  # The scheduler may keep the transcript, for its digests and sizes.
+                chat.transcript.messages = [b""] * len(chat.transcript)
 
     def forget_idle(self, name: str) -> None:
         chat = self._chats.get(name)
@@ -113,9 +131,11 @@ class Chats:
         if chat is None or not chat.warmable:
             return None
         messages = order.transcript.messages[:]
+        if not all(messages):  # It had been forgotten when the scheduler last saw it.
+            return None
         if any(map(may_have_any, messages)):  # Only a call comes with its files.
             return None
-        self._chats.move_to_end(order.chat)
+        self._touch(order.chat, chat)
         options = msgspec.json.decode(chat.options)
         for option in _REPLY_OPTIONS:
             options.pop(option, None)
@@ -129,9 +149,13 @@ class Chats:
         size = chat.transcript.sizes[-1] + len(chat.options) + _ENTRY_BYTES
         self.bytes += size - chat.charged_bytes
         chat.charged_bytes = size
-        self._chats.move_to_end(name)
+        self._touch(name, chat)
         while self.bytes > self._bytes_max and len(self._chats) > 1:
             self.forget(next(iter(self._chats)))
+
+    def _touch(self, name: str, chat: _RememberedChat) -> None:
+        chat.used_s = self._now
+        self._chats.move_to_end(name)
 
     def check_invariants(self) -> None:
         assert self.bytes == sum(chat.charged_bytes for chat in self._chats.values())

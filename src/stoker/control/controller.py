@@ -371,6 +371,7 @@ class Controller:
 
         Steps go back to the host here and not on arrival, which paces a host that has yet to hear.
         """
+        self._chats.tick(now)
         for step in self.mover.expire(now):
             self._counters["moves_unanswered"] += 1
             self._return(step, now)
