@@ -18,7 +18,7 @@ from stoker.net import route, tcp
 from stoker.net.frames import PING
 from stoker.net.link import Hello, Link, read_hello
 from stoker.net.tcp import TcpEndpoint
-from stoker.protocol.requests import Told
+from stoker.protocol.requests import Chase, Told
 from tests.net.test_frames import stream_of
 
 
@@ -78,6 +78,22 @@ async def test_messages_arrive_in_order_and_replies_share_the_connection(
     await until(lambda: len(a.got) == 3)
     assert a.got == [(a.address, 9), (b.address, 8), (b.address, 7)]
     await until(lambda: connections_to(a, b) == 1)
+
+
+async def test_a_routine_message_leaves_with_other_traffic_or_at_the_next_tick(node, until):
+    a, b = await node(), await node()
+    a.send(b.address, Told(1, b""))
+    await until(lambda: b.got)
+    b._receiver, outbox = lambda _, message: b.got.append(message), a._peers[b.address].outbox
+    a._ticker.cancel()
+    a.send(b.address, Chase([1]))
+    await asyncio.sleep(0.01)
+    assert outbox.size
+    a.send(b.address, Told(2, b""))
+    await until(lambda: b.got[1:] == [Chase([1]), Told(2, b"")])
+    a.send(b.address, Chase([2]))
+    a._tick(asyncio.get_running_loop().time())
+    await until(lambda: b.got[-1] == Chase([2]))
 
 
 async def test_two_that_dial_at_once_lose_nothing_and_keep_one_connection(node, until):

@@ -11,6 +11,7 @@ import logging
 import random
 import socket
 import ssl
+import time
 from collections import Counter
 
 from stoker.config import TlsConfig, split_address
@@ -31,6 +32,11 @@ TINY_BYTES, TINY_RESERVE_BYTES = 16_384, 4_194_304
 UNSENT_S = 1.0
 """Messages wait this long for a connection, then are dropped."""
 TICK_S = 0.1
+"""Every node ticks at the multiples of this on the wall clock. A message that `is_routine` leaves
+then, unless other traffic takes it along sooner. Such messages grow with the square of the fleet,
+and each would otherwise cost a write and a wake-up. See journal/short-path-of-text.md."""
+_EARLY_S = 0.002
+"""A timer may ring this early, and must not then be set for the same tick."""
 PING_S = 0.3
 STALE_S = 0.8
 BACKOFF_MIN_S, BACKOFF_MAX_S = 0.02, 0.4
@@ -126,7 +132,8 @@ class TcpEndpoint:
                 asyncio.get_running_loop().call_soon(self.deliver, address, [message])
                 return
             peer = self._peer(address)
-            self._flush_soon(peer)
+            if not (peer.link and getattr(message, "is_routine", False)):
+                self._flush_soon(peer)
         encoded = encode(message, BETWEEN_NODES)
         size = len(encoded)
         if size > FRAME_BYTES_MAX:
@@ -163,7 +170,7 @@ class TcpEndpoint:
                 peer.dialler.cancel()
 
     async def close(self) -> None:
-        self._flush()
+        self._flush_all()
         self._closed, self._receiver = True, None
         for timer in (self._ticker, self._foreign_expiry):
             if timer:
@@ -256,6 +263,10 @@ class TcpEndpoint:
             asyncio.get_running_loop().call_soon(self._flush)
         self._dirty[peer.address] = peer
 
+    def _flush_all(self) -> None:
+        self._dirty |= {to: it for to, it in self._peers.items() if it.link and it.outbox.size}
+        self._flush()
+
     def _flush(self) -> None:
         dirty, self._dirty = self._dirty, {}
         if self._closed:
@@ -277,9 +288,12 @@ class TcpEndpoint:
     def _tick(self, last_at: float) -> None:
         loop = asyncio.get_running_loop()
         now = loop.time()
-        self._ticker = loop.call_later(TICK_S, self._tick, now)
+        self._ticker = loop.call_later(
+            (-time.time() - _EARLY_S) % TICK_S + _EARLY_S, self._tick, now
+        )
         # After a stall of this process, silence only means that the sockets are still unread.
         stalled = now - last_at > PING_S + TICK_S
+        self._flush_all()
         for peer in list(self._peers.values()):
             if not stalled:
                 self._tend(peer, now)

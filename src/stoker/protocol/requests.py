@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextvars import ContextVar
-from typing import Any, Literal, Protocol
+from typing import Any, ClassVar, Literal, Protocol
 
 from msgspec import Struct, field
 
@@ -632,12 +632,17 @@ class Chase(Wire):
 
     ids: list[int]
     last_id: int = 0
+    is_routine: ClassVar[bool] = True
 
 
 class Chased(Wire):
     """The answer to `Chase`: those that I am not working on."""
 
     missing: list[int]
+
+    @property
+    def is_routine(self) -> bool:
+        return not self.missing
 
 
 class Poke(Wire):

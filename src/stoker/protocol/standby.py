@@ -13,6 +13,8 @@ class Copying(Wire):
     """A higher one voids all that the owner's earlier streams have carried."""
     number: int
     update: bytes
+    is_routine: bool = False
+    """Nothing waits for it or for its answer, so they may leave with the links' next tick."""
 
 
 class Copied(Wire):
@@ -24,3 +26,4 @@ class Copied(Wire):
     building: list[int]
     """The serial numbers of the copies that it has yet to replay."""
     has_room: bool
+    is_routine: bool = False

@@ -154,11 +154,12 @@ class Follower:
             self._rt.state.errors.report("a standby", "it dropped one host's copies")
             self._forget(owner)
         self._monitor.on_word(owner.incarnation, bool(owner.shards))
-        self._answer(owner)
+        self._answer(owner, message.is_routine)
 
-    def _answer(self, owner: _Owner) -> None:
+    def _answer(self, owner: _Owner, is_routine: bool = False) -> None:
         count = FORGOTTEN if owner.is_forgotten else owner.stream.count
         copied = Copied(owner.stream.stream, count, [*owner.building], self._has_room(owner))
+        copied.is_routine = is_routine
         self._rt.send(owner.address, copied)
 
     def _has_room(self, owner: _Owner) -> bool:

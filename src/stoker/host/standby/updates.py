@@ -76,6 +76,7 @@ class Outgoing:
 
     def add(self, update: Update) -> Copying:
         message = Copying(self._incarnation, self.stream, self.sent, packing.encode(update))
+        message.is_routine = not (update.hurried or update.begun or update.part)
         self.sent += 1
         self.unacknowledged_bytes += len(message.update)
         self._unacknowledged.append(message)
