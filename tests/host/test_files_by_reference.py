@@ -11,6 +11,7 @@ import pytest
 import stoker
 from stoker.host.core import checkpoints
 from stoker.host.shards import compaction, manager
+from stoker.protocol.attachments import Attachment, guess_media_type
 from stoker.protocol.outcomes import OK, Result, Timing
 from stoker.sandbox.attaching import Storing
 from stoker.testing import Rehearsal
@@ -379,3 +380,36 @@ async def test_each_limit_fails_only_its_call(c, monkeypatch):
     monkeypatch.setattr(files, "CALL_FILES_BYTES_MAX", SIZE - 1)
     assert (await do("shoot", "d")).startswith("TooLarge: a call may save")
     assert await do("say", "hello") == seen(image("a"), image("b"), "hello")
+
+
+@simulated()
+async def test_a_model_gets_a_files_own_text_or_the_call_fails(c):
+    do, text = await begin(c), "café;5 €\r\n"
+    for number, (encoding, media_type, is_read) in enumerate([
+        ("utf-8", "", True),
+        ("utf-16", "", True),
+        ("cp1252", 'text/csv; Charset="windows-1252"', True),
+        ("cp1252", "", False),
+        ("utf-8", "text/csv; charset=unheard-of", False),
+        ("punycode", "text/csv; charset=punycode", False),
+    ]):  # fmt: skip
+        file = await c.session.upload(text.encode(encoding), path="a.csv", media_type=media_type)
+        await c.session.send(["take", f"{number}"])
+        await turn(c.session, file)
+        answer = await do("show", f"{number}")
+        assert answer == seen(text) if is_read else answer.startswith("BadRequest: the file")
+        await do("forget")
+
+
+@pytest.mark.parametrize(
+    ("path", "data", "is_text"),
+    [
+        *((it, "é".encode() * 600_000, True) for it in ("a.yaml", "a.go", "a.ts", "Makefile")),
+        ("a.csv.gz", b"\x1f\x8b\x08", False),
+        ("a.bin", b"a\0", False),
+        ("a.svg", b"<svg/>", False),
+    ],
+    ids=lambda it: it if type(it) is str else "",
+)
+def test_source_code_is_guessed_to_be_text(path, data, is_text):
+    assert Attachment("", "", guess_media_type(path, data), "").is_text == is_text

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import io
-import mimetypes
 import os
 import shutil
 import tempfile
@@ -18,8 +17,8 @@ from stoker.api.bodies import Body
 from stoker.errors import BadRequest, Conflict, StokerError, TooLarge
 from stoker.limits import UPLOAD_BYTES_MAX
 from stoker.protocol import requests
+from stoker.protocol.attachments import guess_media_type
 from stoker.protocol.files import (
-    BYTES_TYPE,
     READ_PART_BYTES,
     UPLOAD_PART_BYTES,
     FilePart,
@@ -149,7 +148,7 @@ async def upload(
             raise
     if draft != name:
         await AsyncFiles(session, draft).drop()
-    media_type = media_type or mimetypes.guess_type(path)[0] or BYTES_TYPE
+    media_type = media_type or guess_media_type(path, data)
     return File(session._name, name, path, size, media_type, digest)
 
 

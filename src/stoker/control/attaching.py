@@ -10,7 +10,7 @@ from typing import Any
 from stoker.blobs.interface import BlobMissing
 from stoker.context import NodeContext
 from stoker.control.effects import StartJob
-from stoker.errors import NotFound, TooLarge
+from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.ledger.retry import with_retries
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.steps import Invoke, Run
@@ -75,7 +75,7 @@ class Fetching(Copying):
         except BlobMissing as error:
             retry = Retry.FREE if job.run.tries < FREE_TRIES else Retry.COUNTED
             failure = failed("NotFound", f"a file cannot be read: {error}", retry)
-        except (NotFound, TooLarge) as error:
+        except (BadRequest, NotFound, TooLarge) as error:
             failure = failed(type(error).__name__, str(error))
         else:
             return partial(self._start, job)

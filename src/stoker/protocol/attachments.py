@@ -5,14 +5,17 @@ session's, and the node that runs the call fetches the bytes. A name can move, s
 bytes over checks them against the digest.
 """
 
+import codecs
+import mimetypes
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from hashlib import sha256
 from typing import Any
 
 import msgspec
 
-from stoker.errors import NotFound
+from stoker.errors import BadRequest, NotFound
 
 KEY = "$file"
 _MARK = b'"$file"'
@@ -22,6 +25,14 @@ OF_A_FILE = b'"media_type"'
 _NAME = re.compile(rb'"name"\s*:\s*"([\w.:-]{1,128})"')
 _TEXT_ONLY = re.compile(rb'\{"role":"\w+",(?:"tool_call_id":"[^"\\]*",)?"content":"')
 _TEXT_TYPES = re.compile(r"text/.*|application/(.*\+)?(json|xml|yaml|toml|x-ndjson)", re.I)
+_CHARSET = re.compile(r';\s*charset="?([\w.:-]{1,40})', re.I | re.A)
+_MARKS = (
+    (codecs.BOM_UTF32_LE, "utf-32"), (codecs.BOM_UTF32_BE, "utf-32"),
+    (codecs.BOM_UTF16_LE, "utf-16"), (codecs.BOM_UTF16_BE, "utf-16"),
+)  # fmt: skip
+_NOT_CHARSETS = "idna", "punycode", "unicode-escape", "raw-unicode-escape", "utf-7"
+"""These take very long to decode, or give text that JSON cannot hold."""
+_SNIFFED_BYTES = 1 << 20
 
 Manifests = dict[str, str]
 """The manifest under each name. It is empty if the session has no such name."""
@@ -37,7 +48,39 @@ class Attachment(msgspec.Struct, frozen=True):
 
     @property
     def is_text(self) -> bool:
-        return bool(_TEXT_TYPES.fullmatch(self.media_type.partition(";")[0].strip()))
+        return _is_text(self.media_type)
+
+    def text_in(self, data: bytes) -> str:
+        """Raises `BadRequest`, since a model must not be given other text than the file has."""
+        declared = _CHARSET.search(self.media_type)
+        marked = next((name for mark, name in _MARKS if data.startswith(mark)), "utf-8")
+        charset = declared[1] if declared else marked
+        try:
+            if codecs.lookup(charset).name in _NOT_CHARSETS:
+                raise LookupError(charset)
+            return data.decode(charset)
+        except (LookupError, UnicodeError):
+            raise BadRequest(
+                f"the file {self.name[:80]!r} is not text in {charset}. Name its encoding in its "
+                "`media_type`, as in 'text/csv; charset=windows-1252', or convert it"
+            ) from None
+
+
+def _is_text(media_type: str) -> bool:
+    return bool(_TEXT_TYPES.fullmatch(media_type.partition(";")[0].strip()))
+
+
+def guess_media_type(path: str, start: bytes) -> str:
+    """`start` is its first bytes. Machines' tables lack most kinds of source code, or know their
+    endings as something else, so UTF-8 counts as text unless it is named as a picture or sound."""
+    named, packing = mimetypes.guess_type(f"/{path}")
+    named = "" if packing else named or ""
+    if _is_text(named) or named.startswith(("image/", "audio/", "application/pdf")):
+        return named
+    with suppress(UnicodeError):
+        if "\0" not in codecs.utf_8_decode(start[:_SNIFFED_BYTES], "strict", False)[0]:
+            return "text/plain"
+    return named or "application/octet-stream"
 
 
 def check_unchanged(name: str, digest: str, data: bytes) -> bytes:

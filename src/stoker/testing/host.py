@@ -20,7 +20,7 @@ from typing import Any
 
 import msgspec
 
-from stoker.errors import NotFound, TooLarge
+from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import (
     CANCEL_INDEX,
@@ -433,7 +433,7 @@ class RehearsalHost:
     async def _ask(self, call: Call, held: list[bytes]) -> Result:
         try:
             messages = [*map(msgspec.json.decode, await self.objects.fill(held))]
-        except (NotFound, TooLarge) as error:
+        except (BadRequest, NotFound, TooLarge) as error:
             return result_of(error)
         request = ModelRequest(call.name, messages, msgspec.json.decode(call.args))
         return await self._models.answer(request)

@@ -65,7 +65,7 @@ class Attachments:
     async def fill(
         self, shard: int, manifests: Manifests, messages: Sequence[bytes]
     ) -> list[bytes]:
-        """The messages with their files' contents. Raises `NotFound` or `TooLarge`."""
+        """The messages with their files' contents. Raises `BadRequest`, `NotFound` or `TooLarge`."""
         filled, total = [*messages], 0
         for place, message in enumerate(messages):
             if not attachments.may_have_any(message):
@@ -112,6 +112,6 @@ def _check_total(size: int) -> None:
 
 def _as_json(attachment: Attachment, data: bytes) -> msgspec.Raw:
     if attachment.is_text:
-        return msgspec.Raw(msgspec.json.encode(data.decode(errors="replace")))
+        return msgspec.Raw(msgspec.json.encode(attachment.text_in(data)))
     opening = msgspec.json.encode(f"data:{attachment.media_type};base64,")[:-1]
     return msgspec.Raw(b'%b%b"' % (opening, b2a_base64(data, newline=False)))
