@@ -275,11 +275,10 @@ async def test_a_cancel_while_the_jail_starts_loses_no_shell(workspace):
 
 
 async def test_a_killed_write_leaves_no_draft(workspace, monkeypatch):
-    kill = "import os, runpy; os.replace = lambda *_: os.kill(os.getpid(), 9)\n"
+    kill = "import os; os.replace = lambda *_: os.kill(os.getpid(), 9)\n"
     await (box := workspace()).run("true")
-    *python, program = box.confinement.python_command("files_main.py")
-    run = f"runpy.run_path({program!r}, run_name='__main__')"
-    monkeypatch.setattr(Confinement, "python_command", lambda *_: [*python, "-c", kill + run])
+    *python, run = box.confinement.python_command("files_main")
+    monkeypatch.setattr(Confinement, "python_command", lambda *_: [*python, kill + run])
     with pytest.raises(OSError, match="killed"):
         await box.write("folder/file", "text")
     assert not os.listdir(ready.directory() / "folder")

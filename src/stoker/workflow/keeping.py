@@ -24,6 +24,9 @@ CHECKPOINT, REWIND, TAKE_UP = "_checkpoint", "_rewind", "_take_up"
 """The methods behind `checkpoint`, `rewind` and `kept`, which a class may have its own of."""
 
 CURRENT: ContextVar[str] = ContextVar("stoker.directory", default="")
+IS_OWN_PROGRAM: ContextVar[bool] = ContextVar("stoker.own_program", default=False)
+"""Set while a worker starts a program of Stoker's own, which does nothing for a call unless it is
+told to afterwards. So it need not be held back until it is under the lease."""
 
 
 @dataclass(slots=True)

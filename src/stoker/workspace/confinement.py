@@ -22,7 +22,7 @@ WAYS_OUT = (
 )
 
 _ROOT = "/workspace"
-_INIT = Path(__file__).with_name("init_main.py")
+_PROGRAMS = Path(__file__).parent
 _SYSTEM = "usr bin sbin lib lib32 lib64"
 _SETTINGS = (
     "alternatives ld.so.cache ld.so.conf ld.so.conf.d ssl/certs ssl/openssl.cnf ca-certificates "
@@ -75,10 +75,11 @@ class Confinement:
             raise ConfigError("`hosts` and `image` need bubblewrap")
 
     def python_command(self, program: str, *options: str) -> list[str]:
-        """Runs one of this package's programs in the confinement."""
-        if self.image:
-            return images.python_command(program, "-IS", *options)
-        return [sys.executable, "-IS", *options, str(_INIT.with_name(program))]
+        """Runs one of this package's programs in the confinement. It is imported, since only
+        then is its cached bytecode used."""
+        python, folder = images.python() if self.image else ([sys.executable], str(_PROGRAMS))
+        code = f"import sys; sys.path.append({folder!r}); import {program}; {program}.main()"
+        return [*python, "-ISB", *options, "-c", code]
 
     def environment(self) -> dict[str, str]:
         own = f"{Path(sys.executable).parent}:/usr/local/bin:/usr/bin:/bin"
@@ -89,7 +90,7 @@ class Confinement:
 
     def command_line(self, directory: Path, files: Mapping[str, int | str]) -> list[str]:
         """Starts `init_main` in `directory`. Each of `files` shows a descriptor or a path."""
-        init = self.python_command(_INIT.name)
+        init = self.python_command("init_main")
         if not self.bubblewrap:
             return [*init, str(directory)]
         if (program := shutil.which("bwrap")) is None:
@@ -104,7 +105,7 @@ class Confinement:
             words += images.mounts(str(self.image), files)
         else:
             python = os.path.realpath(sys.base_prefix), sys.base_prefix, sys.prefix
-            shown[:0] = *python, str(_INIT.parents[1])
+            shown[:0] = *python, str(_PROGRAMS.parent)
             for link in _links_to(sys.executable):
                 words += "--symlink", os.path.realpath(link), link
             for name in (*_SYSTEM.split(), *(f"etc/{each}" for each in _SETTINGS.split())):

@@ -42,7 +42,7 @@ def write(path: str, data: bytes, size: int, draft: str) -> None:
     os.replace(draft, real)
 
 
-if __name__ == "__main__":
+def main() -> None:
     action, name, count, draft = sys.argv[1:]
     with open(3, "wb") as answer:
         try:

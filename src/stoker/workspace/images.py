@@ -38,11 +38,11 @@ def _python() -> tuple[str, str, list[str]]:
     return str(loader or ""), os.path.realpath(getattr(sys, "_base_executable", "")), folders
 
 
-def python_command(program: str, *options: str) -> list[str]:
-    """Runs one of this package's programs inside such a confinement."""
-    loader, python, folders = _python()
+def python() -> tuple[list[str], str]:
+    """The words that run Python inside such a confinement, and where this package is there."""
+    loader, program, folders = _python()
     loading = [_OWN + loader, "--library-path", ":".join(_OWN + each for each in folders)]
-    return [*(loading if loader else ()), _OWN + python, *options, f"{_OWN}{_PROGRAMS}/{program}"]
+    return [*(loading if loader else ()), _OWN + program], f"{_OWN}{_PROGRAMS}"
 
 
 def mounts(image: str, replaced: Container[str]) -> list[str]:

@@ -571,7 +571,3 @@ def main() -> None:
         _Init().serve()
     finally:
         _kill_everything()
-
-
-if __name__ == "__main__":
-    main()

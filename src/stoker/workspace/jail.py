@@ -11,12 +11,12 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from stoker.errors import ConfigError
-from stoker.workflow.keeping import IF_FAILED, IfFailed
+from stoker.workflow.keeping import IF_FAILED, IS_OWN_PROGRAM, IfFailed
 from stoker.workflow.showing import show
 from stoker.workspace import network
 from stoker.workspace.confinement import WAYS_OUT, Confinement
@@ -85,7 +85,7 @@ class Jail:
             words = confinement.command_line(directory, {**files, **names})
             self._socket, theirs = socket.socketpair()
             end = stack.enter_context(theirs).fileno()
-            self._process = subprocess.Popen(
+            self._process = _start_own(
                 words,
                 stdin=end,
                 stdout=end,
@@ -172,8 +172,9 @@ class Jail:
         if not self._confinement.bubblewrap:
             return b""
         words = [sys.executable, "-IS", str(_SEAL), str(self._first_pid())]
-        done = subprocess.run(words, capture_output=True, env={})
-        return (done.stderr or b"a helper was killed") if done.returncode else b""
+        with _start_own(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, env={}) as helper:
+            said: bytes = helper.communicate()[0]
+        return (said or b"a helper was killed") if helper.returncode else b""
 
     async def _await_stop(self, deadline: float) -> None:
         """A cancellation waits for it, since the whole jail would have to be killed otherwise."""
@@ -218,6 +219,14 @@ class Jail:
         line = bytes(self._heard[:end])
         del self._heard[: end + 1]
         return line
+
+
+def _start_own(words: list[str], **options: Any) -> "subprocess.Popen[bytes]":
+    token = IS_OWN_PROGRAM.set(True)
+    try:
+        return subprocess.Popen(words, **options)
+    finally:
+        IS_OWN_PROGRAM.reset(token)
 
 
 def _in_memory(data: bytes, stack: ExitStack) -> int:

@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cached_property
-from mimetypes import guess_type
 from typing import TYPE_CHECKING, Any, ClassVar, Self
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import CALL_FILES_BYTES_MAX
+from stoker.protocol.attachments import guess_media_type
 from stoker.workflow.checkpoints import Checkpoint
 from stoker.workflow.files import File
 from stoker.workflow.keeping import Directory, directory
@@ -77,9 +77,9 @@ class Workspace:
         await self._on_file("write", path, len(text.encode()), text)
 
     async def get_file(self, path: str, media_type: str | None = None) -> File:
-        """Keep a copy of any file by reference. With no `media_type`, its name decides."""
+        """Keep a copy of any file by reference. With no `media_type`, one is guessed."""
         data = await self._on_file("read", path, CALL_FILES_BYTES_MAX)
-        return File.save(data, media_type or guess_type(path)[0], os.path.basename(path))
+        return File.save(data, media_type or guess_media_type(path, data), os.path.basename(path))
 
     async def put_file(self, path: str, file: File) -> None:
         """Write a file that the session keeps by reference, and make its folders."""
@@ -137,7 +137,7 @@ class Workspace:
         order = JailCommand(path, False, stdin, most, shown=False)
         order.draft = f".stoker-{os.urandom(6).hex()}"
         order.words = [
-            *self.confinement.python_command("files_main.py", "-Xutf8"),
+            *self.confinement.python_command("files_main", "-Xutf8"),
             action,
             path,
             str(size),

@@ -11,14 +11,15 @@ import os
 import signal
 import socket
 import subprocess
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.lease import WorkerLease
+from stoker.workflow.keeping import IS_OWN_PROGRAM
 
 _LAUNCHER = [PYTHON, "-ISc", Path(__file__).with_name("launcher_main.py").read_text()]
 
@@ -37,6 +38,10 @@ def _start(lease: WorkerLease, fork_exec: Callable[..., int], *given: Any) -> in
     if call[_PREEXEC] or any(each is not None for each in call[_IDENTITY]):
         call[_PREEXEC] = partial(_before_exec, lease, call[_PREEXEC])
         return fork_exec(*call)
+    if IS_OWN_PROGRAM.get():
+        with _killed_on_error(pid := fork_exec(*call)):
+            lease.cover(pid)
+        return pid
     orders = _orders(call)
     ours, theirs = socket.socketpair()
     with ours:
@@ -50,15 +55,21 @@ def _start(lease: WorkerLease, fork_exec: Callable[..., int], *given: Any) -> in
             )
             call[_KEPT], call[_ENVIRONMENT] = tuple(sorted([*call[_KEPT], *passed])), None
             pid = fork_exec(*call)
-        try:
+        with _killed_on_error(pid):
             lease.cover(pid)
             with suppress(ConnectionError):  # `subprocess` will learn why it has ended.
                 ours.sendall(orders, socket.MSG_NOSIGNAL)
-        except BaseException:
-            os.kill(pid, signal.SIGKILL)
-            os.waitpid(pid, 0)
-            raise
     return pid
+
+
+@contextmanager
+def _killed_on_error(pid: int) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        raise
 
 
 def _orders(call: list[Any]) -> bytes:

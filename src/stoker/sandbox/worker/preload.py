@@ -89,8 +89,10 @@ class Preloader:
 
 
 def _warm_up(app: App) -> None:
-    """Read the annotations once, where each worker would copy about 1 MB of pages to do so."""
+    """Read the annotations once, where each worker would copy about 1 MB of pages to do so.
+    The digest of the code would be over a third of a worker's start."""
     decoder_of(ToWorker)
+    _ = app.code
     for code in app.versions().values():
         for routine in code.routines.values():
             with suppress(Exception):  # The call that needs it will say what is wrong.
