@@ -31,8 +31,18 @@ Only an agent could see a workspace's files. To show a diff, an app had to wake 
 
 All the sessions share one template, so the later reads find its manifest cached. A session with files of its own is nearer to the first row.
 
+## Large manifests
+
+A host decoded a manifest in one piece on its loop, and a thread would not have helped, since the decoder holds the interpreter's lock. A manifest is now stored in frames of 2,000 paths, and the host pauses after each. These are milliseconds of CPU in one run, with the blobs in memory:
+
+| Paths | The first read: in all, and its longest slice | Before | Forgetting it, in one piece |
+|---|---|---|---|
+| 100,000 | 147, 12 | 114, 114 | 21 |
+| 500,000 | 558, 36 | 491, 491 | 84 |
+
+The longest slice is a dict that grows. Manifests that release 0.5.0 wrote are still one frame.
+
 ## What is left
 
-1. A host decodes a manifest in one piece on its loop. That takes 0.1 s of CPU for 100,000 paths, and 0.54 s for the limit of 500,000. A thread would not help, since the decoder holds the interpreter's lock. Manifests need frames, as packs have.
-2. A folder cannot be downloaded as one archive.
-3. An upload that is cut short leaves its first parts under a random name.
+1. A folder cannot be downloaded as one archive.
+2. An upload that is cut short leaves its first parts under a random name.

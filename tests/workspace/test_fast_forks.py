@@ -19,6 +19,7 @@ from stoker.workspace import bases, cloning, layers, packs, watching
 from stoker.workspace.bases import Bases
 from stoker.workspace.directory import DurableDirectory
 from stoker.workspace.folders import path_for
+from stoker.workspace.reading import StoredFiles
 from tests.host.rig import reach, simulated
 from tests.host.test_checkpoints import begin, picture
 from tests.workspace.trees import describe, edit
@@ -29,6 +30,7 @@ def small(monkeypatch):
     for name in "PIECE_BYTES", "PACK_BYTES", "INLINE_BYTES_MAX":
         monkeypatch.setattr(layers, name, 2000)
     monkeypatch.setattr(packs, "FRAME_BYTES", 700)
+    monkeypatch.setattr(layers, "FRAME_PATHS", 7)
     monkeypatch.setattr(bases, "COST_MIN", 0)
     monkeypatch.setattr(cloning, "BLOCK_BYTES", 64)
     monkeypatch.setattr(watching, "FILES_LEAST", 0)
@@ -174,6 +176,15 @@ async def test_a_clone_follows_no_link_that_is_put_in_its_way(new, tmp_path):
     new.blobs.get = get
     await fork.rewind("", root)
     assert describe(fork.path) == expected and not [*hidden.iterdir()]
+
+
+async def test_a_reader_pauses_within_a_large_manifest(new):
+    first, root, _ = await filled(new)
+    reading = asyncio.create_task(StoredFiles(new.blobs).stack(0, root))
+    turns = 0
+    while not reading.done():
+        turns += await asyncio.sleep(0, 1)
+    assert reading.result() == first.layers and turns > len(first.layers[0].manifest.items) / 7
 
 
 @pytest.mark.parametrize("compress", [packs.compress_pack, zstandard.compress])

@@ -65,7 +65,7 @@ class Attachments:
     async def fill(
         self, shard: int, manifests: Manifests, messages: Sequence[bytes]
     ) -> list[bytes]:
-        """The messages with their files' contents. Raises `BadRequest`, `NotFound` or `TooLarge`."""
+        """Put files' contents into the messages. Raises `BadRequest`, `NotFound` or `TooLarge`."""
         filled, total = [*messages], 0
         for place, message in enumerate(messages):
             if not attachments.may_have_any(message):

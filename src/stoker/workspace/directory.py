@@ -24,7 +24,6 @@ from stoker.blobs.interface import BlobMissing, Blobs, BlobsFull, BlobSpace
 from stoker.blobs.names import name_blob, parse_layer, parse_name
 from stoker.errors import TooLarge
 from stoker.ledger.retry import with_retries
-from stoker.protocol import stored
 from stoker.protocol.outcomes import Holds, Result
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.keeping import Directory
@@ -255,7 +254,7 @@ class DurableDirectory:
                 if written and not await has_room(0, self._size_of(written)):
                     raise BlobsFull("other saves have taken the room")
                 packer.manifest.packs = written[:]
-                manifest = (stored.encode(it) for it in [packer.manifest])
+                manifest = (layers.encode_manifest(it) for it in [packer.manifest])
                 await self._put_all(prefix, manifest, written, compressed=compress)
             except BlobsFull:
                 names = [f"{self._shard}/{name}" for name in written if name]

@@ -5,12 +5,14 @@ paths that differ from the layers below, and names those layers. Files are cut i
 piece is stored twice in a stack. See journal/durable-directories.md.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from hashlib import sha256
+from itertools import islice
 from typing import ClassVar, NamedTuple
 
 import zstandard
 from msgspec import Struct
+from msgspec.structs import replace
 
 from stoker.limits import MIB
 from stoker.protocol import stored
@@ -24,6 +26,7 @@ INLINE_BYTES_MAX = MIB
 ATTRIBUTE_BYTES_MAX = 64 * MIB
 """Of the extended attributes in one layer, which its manifest holds."""
 DIGEST_BYTES = 20
+FRAME_PATHS = 2000
 ITEM_BYTES = 2000
 """Saving a path costs about as much as saving this many bytes of it."""
 MERGE_BYTES_MAX = MIB
@@ -63,6 +66,9 @@ class Manifest(Struct, array_like=True, gc=False):
     pieces: dict[bytes, Extent] = {}
     packs: list[str] = []
     data: bytes = b""
+    frames: list[bytes] = []
+    """Only as it is stored. Each is a compressed manifest with more of its items and pieces, so
+    that a reader can pause between two."""
 
 
 class Layer(NamedTuple):
@@ -82,7 +88,42 @@ class Layer(NamedTuple):
 
     @classmethod
     def read(cls, name: str, blob: bytes) -> "Layer":
-        return cls.of(name, stored.decode(zstandard.decompress(blob), Manifest))
+        *_, layer = cls.reading(name, blob)
+        return layer
+
+    @classmethod
+    def reading(cls, name: str, blob: bytes) -> Iterator["Layer"]:
+        """It takes some milliseconds for each that it yields. Only the last is whole."""
+        manifest = _decode(blob)
+        frames, manifest.frames = manifest.frames, []
+        yield (layer := cls.of(name, manifest))
+        for frame in frames:
+            more = cls.of(name, _decode(frame))
+            manifest.items |= more.manifest.items
+            manifest.pieces |= more.manifest.pieces
+            layer = cls(
+                name, manifest, layer.stored_bytes + more.stored_bytes, layer.cost + more.cost
+            )
+            yield layer
+
+
+def _decode(blob: bytes) -> Manifest:
+    return stored.decode(zstandard.decompress(blob), Manifest)
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    """It has yet to be compressed."""
+    items, pieces = iter(manifest.items.items()), iter(manifest.pieces.items())
+
+    def take() -> Manifest:
+        return Manifest([], dict(islice(items, FRAME_PATHS)), dict(islice(pieces, FRAME_PATHS)))
+
+    first = take()
+    while (more := take()).items or more.pieces:
+        first.frames.append(compress(stored.encode(more)))
+    return stored.encode(
+        replace(first, below=manifest.below, packs=manifest.packs, data=manifest.data)
+    )
 
 
 def cost_of(sizes: Iterable[int]) -> int:

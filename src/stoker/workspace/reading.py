@@ -1,7 +1,7 @@
 """Reading a directory's files straight from its layers, with no disk and no sandbox.
 
 A manifest's files never change, so what has been fetched stays right for as long as it is cached.
-All the work is done on the event loop, and only a manifest's decoding takes long in one piece.
+All the work is done on the event loop, in slices.
 """
 
 import asyncio
@@ -28,7 +28,7 @@ T = TypeVar("T")
 CACHE_BYTES, CACHE_S = 128 * MIB, 60.0
 _PATH_BYTES = 400
 """About the memory that one path of a decoded manifest takes."""
-_SLICE_PATHS = 20_000
+_SLICE_PATHS = 5000
 _KINDS: dict[int, Literal["file", "folder", "link", "pipe"]] = {
     stat.S_IFREG: "file", stat.S_IFDIR: "folder", stat.S_IFLNK: "link", stat.S_IFIFO: "pipe",
 }  # fmt: skip
@@ -114,7 +114,8 @@ class StoredFiles:
     async def _layer(self, shard: int, name: str) -> Layer:
         async def load() -> tuple[Layer, int]:
             (blob,) = await self._blobs.get([f"{shard}/{name}"])
-            layer = Layer.read(name, blob)
+            for layer in Layer.reading(name, blob):  # noqa: B007
+                await asyncio.sleep(0)
             size = _PATH_BYTES * len(layer.manifest.items) + len(layer.manifest.data)
             return layer, min(size, self._cache_bytes // 2)  # Or each of its packs would evict it.
 
