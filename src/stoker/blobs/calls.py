@@ -1,9 +1,9 @@
 """One call to one member: how much it may carry, and how long it may take."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from itertools import chain, islice
+from typing import Any
 
 from stoker.blobs.interface import BlobsFull, BlobsUnavailable, Names
 from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Link, Request, unwrapped
@@ -65,35 +65,43 @@ def is_large(request: Request) -> bool:
     return bytes_moved(request) > _LARGE_BYTES
 
 
-@asynccontextmanager
-async def member_timeout(seconds: float) -> AsyncIterator[Callable[[], None]]:
+class member_timeout:
     """Like `asyncio.timeout`, but one turn of the event loop counts for at most one tick. So a
     process that is busy or was paused does not take its own delay for the member's.
 
-    It gives a function that starts the time again."""
+    It gives a function that starts the time again. Every commit makes one, so it must leave no
+    cycle behind: a steady flow of those would have the host collect garbage five times a second."""
 
-    timer: asyncio.TimerHandle
+    def __init__(self, seconds: float) -> None:
+        self._loop, self._tick_s = asyncio.get_running_loop(), seconds / _TICKS
+        self._timeout = asyncio.timeout(None)
+        self._timer: asyncio.TimerHandle | None = None
 
-    def tick(left: int) -> None:
-        nonlocal timer
+    async def __aenter__(self) -> Callable[[], None]:
+        await self._timeout.__aenter__()
+        self._tick(_TICKS)
+        return self._restart
+
+    async def __aexit__(self, *error: Any) -> None:
+        self._stop()
+        await self._timeout.__aexit__(*error)
+
+    def _tick(self, left: int) -> None:
         if left:
-            timer = loop.call_later(seconds / _TICKS, tick, left - 1)
+            self._timer = self._loop.call_later(self._tick_s, self._tick, left - 1)
         else:
-            timeout.reschedule(loop.time())
+            self._timeout.reschedule(self._loop.time())
 
-    def restart() -> None:
-        timer.cancel()
-        if not timeout.expired():
-            timeout.reschedule(None)
-            tick(_TICKS)
+    def _stop(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
 
-    loop = asyncio.get_running_loop()
-    async with asyncio.timeout(None) as timeout:
-        timer = loop.call_later(seconds / _TICKS, tick, _TICKS - 1)
-        try:
-            yield restart
-        finally:
-            timer.cancel()
+    def _restart(self) -> None:
+        self._stop()
+        if not self._timeout.expired():
+            self._timeout.reschedule(None)
+            self._tick(_TICKS)
 
 
 async def in_time(

@@ -67,7 +67,7 @@ class Runtime:
         self.warnings = ctx.warnings
         self.rng = ctx.rng
         self.wall = ctx.wall
-        self.send = ctx.endpoint.send
+        self.send, self._write_sent = ctx.endpoint.send, ctx.endpoint.flush
         self.clock = asyncio.get_running_loop()
         self.now = self.clock.time
         self.policy = failsafe.dispatcher(ctx.policy, ctx.setting, ctx.errors)
@@ -174,6 +174,7 @@ class Runtime:
     def _flush(self) -> None:
         self._flush_due = False
         self.handle(_FLUSH)
+        self._write_sent()
 
     # Effects
 

@@ -19,6 +19,9 @@ class Endpoint(Protocol):
     def send(self, address: str, message: Message) -> None:
         """Queue a message for this loop turn's write. The caller must not change it afterwards."""
 
+    def flush(self) -> None:
+        """Write what is queued now. On a busy node, the next turn is milliseconds away."""
+
     def in_transit(self) -> list[tuple[str, Message]]:
         """The large messages that are still on their way, and where to. Others overtake them."""
 

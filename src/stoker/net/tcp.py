@@ -260,14 +260,14 @@ class TcpEndpoint:
 
     def _flush_soon(self, peer: _Peer) -> None:
         if not self._dirty:
-            asyncio.get_running_loop().call_soon(self._flush)
+            asyncio.get_running_loop().call_soon(self.flush)
         self._dirty[peer.address] = peer
 
     def _flush_all(self) -> None:
         self._dirty |= {to: it for to, it in self._peers.items() if it.link and it.outbox.size}
-        self._flush()
+        self.flush()
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         dirty, self._dirty = self._dirty, {}
         if self._closed:
             return

@@ -21,6 +21,8 @@ PERIOD_S = 0.2
 PERIODS_A_ROUND = 25
 WORTHWHILE_OBJECTS = 200
 """A young collection that frees this many is followed by another."""
+GLANCE = 0.2
+"""The share of a period that shows whether looking pays. A whole one stops a busy host for 10 ms."""
 SMALL_BLOCKS = 150_000
 """Sizes are in the allocator's blocks, not counting those of start-up."""
 
@@ -92,9 +94,12 @@ def _freeze_a_round(paying: bool) -> Generator[float, None, bool]:
     """Freezing takes constant time, and leaves only one period's objects to a young collection."""
     for period in range(PERIODS_A_ROUND):
         gc.freeze()
-        yield PERIOD_S
-        if paying or period == 0:
-            paying = gc.collect(0) >= WORTHWHILE_OBJECTS
+        if period == 0 and not paying:
+            yield GLANCE * PERIOD_S
+            paying = gc.collect(0) >= GLANCE * WORTHWHILE_OBJECTS
+        else:
+            yield PERIOD_S
+            paying = paying and gc.collect(0) >= WORTHWHILE_OBJECTS
     return paying
 
 

@@ -155,6 +155,9 @@ class SimEndpoint:
         if not self._process.dead:
             self._network.send(self, address, message)
 
+    def flush(self) -> None:
+        """A turn takes no time here."""
+
     def in_transit(self) -> list[tuple[str, Message]]:
         return []
 

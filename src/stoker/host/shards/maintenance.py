@@ -21,13 +21,16 @@ QUIET_SHARDS_A_TICK = 100
 """Shards with no session in memory have nothing urgent to do, so they take turns."""
 BUSY_SHARDS_AT_ONCE = 50
 """The others are spread over the tick, or dozens would compact in one turn of the event loop."""
+PASS_GAP_S = 0.005
+"""Between two passes, for up to a quarter of the tick. Each holds the loop for 2 or 3 ms."""
 
 
 class Tended(Protocol):
     shard: Shard
     blobs: ShardBlobs
 
-    def tick(self, now: float, pressed: bool) -> None: ...
+    def tick(self, now: float, pressed: bool) -> bool:
+        """Returns whether it has begun a pass."""
 
 
 class ShardMaintenance:
@@ -66,12 +69,14 @@ class ShardMaintenance:
             if (turn % period and not manager.shard.sessions) or not manager.shard.owned:
                 continue
             try:
-                manager.tick(now(), pressed)
+                if manager.tick(now(), pressed) and rested_s < TICK_S / 4:
+                    await asyncio.sleep(PASS_GAP_S)
+                    rested_s += PASS_GAP_S
             except Exception:
                 manager.shard.log.fail(self._errors)
             trouble = manager.blobs.trouble or trouble
             if (busy := busy + bool(manager.shard.sessions)) > BUSY_SHARDS_AT_ONCE:
-                await asyncio.sleep(rest_s := TICK_S * BUSY_SHARDS_AT_ONCE / len(managers))
+                await asyncio.sleep(rest_s := TICK_S * 0.75 * BUSY_SHARDS_AT_ONCE / len(managers))
                 busy, rested_s = 0, rested_s + rest_s
         self._warnings.pop("blobs", None)
         if trouble:

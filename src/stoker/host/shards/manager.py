@@ -139,8 +139,8 @@ class ShardManager:
             self._space.forget(self._compactor.usage)
             self.shard.log.on_large = lambda spill: None
 
-    def tick(self, now: float, pressed: bool) -> None:
-        """It wakes the shard's task only if that has something to do."""
+    def tick(self, now: float, pressed: bool) -> bool:
+        """It wakes the shard's task only if that has something to do, and returns whether so."""
         if self._bill_s is None and self.shard.state.unbilled:
             self._bill_s = self._maintenance.turn_to_bill(now)
         if self._bill_s is not None and now >= self._bill_s:
@@ -160,6 +160,7 @@ class ShardManager:
                 self._poked.set()
             elif now >= self._due_s:
                 self._due_s = self._after(COMPACT_EVERY_S)
+        return self._poked.is_set()
 
     def compact_soon(self) -> Callable[[], bool]:
         """Returns a test of whether the log has lost all that it has now."""

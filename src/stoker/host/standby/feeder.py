@@ -248,7 +248,8 @@ class Feeder:
         for followed in [*self._shards.values()]:
             self._tidy(followed, is_working=followed.shard.state in work)
         self._place(work, hosts)
-        self._wanted = self._lacking_copies()
+        has_room = any(link.has_room for link in self._links.values())
+        self._wanted = self._lacking_copies() if has_room or self._offers else []
         if self._wanted:
             self._stirred.set()
 
