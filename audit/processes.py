@@ -13,6 +13,7 @@ import psutil
 
 from audit.plan import STOKER, UPGRADES
 from audit.record import note, now
+from stoker.ledger.binary import find_etcd
 
 ROOT = Path(__file__).parents[1]
 STOP_S = 30
@@ -24,10 +25,10 @@ CALENDAR_SKEW_S = 90 * 86_400
 def environment(source=""):
     """For a process that runs the release in `source`, or else this one."""
     paths = filter(None, [source, str(ROOT), os.environ.get("PYTHONPATH")])
-    etcd = source and os.environ.get("AUDIT_OLDER_ETCD")
-    return {**os.environ, "PYTHONPATH": os.pathsep.join(paths)} | (
-        {"STOKER_ETCD": etcd} if etcd else {}
-    )
+    env = {**os.environ, "PYTHONPATH": os.pathsep.join(paths)}
+    if source:  # A copy of the package is in no checkout, so it would not find that one's etcd.
+        env["STOKER_ETCD"] = os.environ.get("AUDIT_OLDER_ETCD") or find_etcd()
+    return env
 
 
 class Node:
