@@ -291,25 +291,32 @@ class Cell:
         newest = max((each.raft_applied_index for each in statuses.values() if each), default=0)
         return newest - status.raft_applied_index if (status := statuses[name]) else None
 
-    async def is_back(self, name: str) -> bool:
-        """It votes, has applied all that has committed, serves clients, and has its frames."""
-        position = self._cluster.members.index(name)
+    async def reached(self, name: str) -> list[str]:
+        """The stages of a return that it has passed."""
+        position, stages = self._cluster.members.index(name), list[str]()
         with suppress(Unavailable):
             await self._ledger.channels[position].commit_nothing(0.3)
+            stages.append("level")
             if await reports.is_checked(self._config.members[position], None, 1):
-                if self._args.log == "keys":
-                    return True
-                state = await self._ledger.frames.state_of(name)
-                return not state.awaited and state.lacking < RECORDS_A_HOST
-        return False
+                stages.append("checked")
+        if self._args.log == "keys":
+            return [*stages, "frames"]
+        with suppress(Unavailable):
+            state = await self._ledger.frames.state_of(name)
+            stages += ["frames"] * (not state.awaited and state.lacking < RECORDS_A_HOST)
+        return stages
 
     async def await_return(self, name: str) -> str:
-        began = time.time()
-        while not await self.is_back(name):
+        """It is back once it has applied all that has committed, serves, and has its frames."""
+        began, firsts = time.time(), dict[str, float]()
+        while True:
+            for stage in (stages := await self.reached(name)):
+                firsts.setdefault(stage, round(time.time() - began, 1))
+            if len(stages) == 3:
+                return f"back in {time.time() - began:.1f} s {firsts}"
             if time.time() > began + self._args.patience:
                 return f"NOT back in {self._args.patience:.0f} s, {await self.lag(name)} behind"
             await asyncio.sleep(0.1)
-        return f"back in {time.time() - began:.1f} s"
 
     async def away(self, name: str, empty: bool = False) -> None:
         self._cluster.kill(name)

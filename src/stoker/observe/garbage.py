@@ -22,7 +22,7 @@ PERIODS_A_ROUND = 25
 WORTHWHILE_OBJECTS = 200
 """A young collection that frees this many is followed by another."""
 GLANCE = 0.2
-"""The share of a period that shows whether looking pays. A whole one stops a busy host for 10 ms."""
+"""The share of a period that shows whether looking pays. A whole one stops a host for 10 ms."""
 SMALL_BLOCKS = 150_000
 """Sizes are in the allocator's blocks, not counting those of start-up."""
 
