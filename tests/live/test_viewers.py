@@ -8,6 +8,7 @@ import pytest
 
 import stoker
 from stoker.host.core import live
+from stoker.host.standby import choice
 from stoker.protocol import operations as op
 from stoker.protocol import requests as rq
 from tests.cells.test_tokens import OPERATORS, endings, send
@@ -338,3 +339,44 @@ async def test_a_host_times_each_turn_s_first_token_unless_its_viewer_came_late(
     first = c.hosts["host-0"].stats().first_tokens_s
     assert sum(first.counts) == 1 and WORD_S < first.total < 0.25
     assert c.hosts["host-1"].stats().first_tokens_s.total < 0.25
+
+
+async def resume_after_a_takeover(c, counts, away_s, before_the_kill=None):
+    """What a viewer gets that leaves as the turn begins, and returns once the host has changed."""
+    session = await c.user.open("team", {"counts": counts}, id=id_on(c, "host-0"))
+    first = Viewer(session)
+    await asyncio.sleep(0.5)
+    await session.send(True)
+    await asyncio.sleep(0.5)
+    first.task.cancel()
+    await asyncio.sleep(away_s)
+    if before_the_kill:
+        await before_the_kill()
+    c.kill("host-0")
+    await asyncio.sleep(3)
+    pieces = []
+    async for item in c.user.session(session.id).stream(text_after=session.text_cursor):
+        if not isinstance(item, stoker.Provisional):
+            break
+        pieces.append(item)
+    return pieces
+
+
+@simulated(hosts=3)
+async def test_a_reply_that_is_recovered_after_a_takeover_has_its_label(c):
+    pieces = await resume_after_a_takeover(c, [[20], [200]], away_s=2)
+    if not (labels := {it.label for it in pieces if it.future == "0.1.0"}):
+        pytest.fail("the reply was not recovered")
+    assert labels == {"m0"}
+
+
+@pytest.mark.parametrize("dear_s", [0.0, 1e9], ids=["a standby has a copy", "it has none"])
+@simulated(hosts=3)
+async def test_a_resumed_viewer_gets_the_replies_of_agents_that_ended_before_a_takeover(
+    c, monkeypatch, dear_s
+):
+    monkeypatch.setattr(choice, "DEAR_S", dear_s)
+    pieces = await resume_after_a_takeover(c, [[20, 20], [40] * 12], away_s=18)
+    if not any(it.future == "0.2.1" for it in pieces):
+        pytest.fail("not even the working agent's replies were recovered")
+    assert any(it.future == "0.1.1" for it in pieces)

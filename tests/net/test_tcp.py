@@ -2,15 +2,19 @@
 
 import asyncio
 import gc
+import select
 import socket
+import threading
 from contextlib import AsyncExitStack, suppress
 from types import SimpleNamespace
 
 import psutil
 import pytest
+import uvloop
 
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
 from stoker.cluster.configuration.layout import free_port
+from stoker.cluster.nodes import runtime
 from stoker.config import TlsConfig, split_address
 from stoker.errors import ConfigError
 from stoker.limits import MIB
@@ -18,6 +22,7 @@ from stoker.net import route, tcp
 from stoker.net.frames import PING
 from stoker.net.link import Hello, Link, read_hello
 from stoker.net.tcp import TcpEndpoint
+from stoker.net.tls import client_context, server_context
 from stoker.protocol.requests import Chase, Told
 from tests.net.test_frames import stream_of
 
@@ -94,6 +99,39 @@ async def test_a_routine_message_leaves_with_other_traffic_or_at_the_next_tick(n
     a.send(b.address, Chase([2]))
     a._tick(asyncio.get_running_loop().time())
     await until(lambda: b.got[-1] == Chase([2]))
+
+
+@pytest.mark.parametrize("in_a_node", [True, False])
+def test_a_connect_that_is_cancelled_as_its_handshake_ends_logs_nothing(
+    tmp_path, caplog, in_a_node
+):
+    """Outside a node, it shows that uvloop still needs the handler."""
+    tls = certificates(tmp_path)
+
+    def accept(listener):
+        with suppress(OSError), server_context(tls).wrap_socket(listener.accept()[0], True) as peer:
+            peer.recv(1)
+
+    async def main(address):
+        class Impatient(asyncio.Protocol):
+            def connection_made(self, transport):
+                dial.cancel()
+
+        loop, raw = asyncio.get_running_loop(), socket.create_connection(address)
+        options = {"sock": raw, "ssl": client_context(tls), "server_hostname": "127.0.0.1"}
+        descriptor = raw.fileno()
+        dial = loop.create_task(loop.create_connection(Impatient, **options))
+        while not dial.done():  # A starved process: each turn lasts until the peer has answered.
+            await asyncio.sleep(0)
+            with suppress(ValueError, OSError):
+                select.select([descriptor], [], [], 0.3)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        (thread := threading.Thread(target=accept, args=[listener])).start()
+        dialling = main(listener.getsockname())
+        uvloop.run(runtime._until_signalled(dialling) if in_a_node else dialling)
+        thread.join()
+    assert ("Fatal error on SSL protocol" in caplog.text) != in_a_node
 
 
 async def test_two_that_dial_at_once_lose_nothing_and_keep_one_connection(node, until):

@@ -1,6 +1,8 @@
 """Mutual TLS: both ends must show a certificate signed by the cluster's own authority."""
 
+import asyncio
 import ssl
+from typing import Any
 
 from stoker.config import TlsConfig
 from stoker.errors import ConfigError
@@ -21,6 +23,14 @@ def node_context(tls: TlsConfig) -> ssl.SSLContext:
     context = client_context(tls)
     context.check_hostname = False
     return context
+
+
+def ignore_abandoned_handshakes(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A loop's exception handler. If a connect is cancelled just as its handshake ends, uvloop
+    closes the socket, then writes the handshake's last bytes to it, and reports that as fatal."""
+    is_tls = context["message"] == "Fatal error on SSL protocol"
+    if not (is_tls and str(context.get("exception")).endswith("the handler is closed")):
+        loop.default_exception_handler(context)
 
 
 def _context(side: int, tls: TlsConfig) -> ssl.SSLContext:

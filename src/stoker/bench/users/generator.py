@@ -33,6 +33,7 @@ from stoker.client import AsyncClient
 from stoker.cluster.machine.local import Launch
 from stoker.config import TlsConfig
 from stoker.errors import Unavailable
+from stoker.net.tls import ignore_abandoned_handshakes
 from stoker.system.parent_death import dying_with_parent
 
 _TICK_S = 0.1
@@ -244,6 +245,7 @@ async def _keep_posting(users: Users, lags: list[float]) -> None:
 
 
 async def _serve() -> None:
+    asyncio.get_running_loop().set_exception_handler(ignore_abandoned_handshakes)
     lines = asyncio.StreamReader(_LINE_BYTES_MAX)
     await asyncio.get_running_loop().connect_read_pipe(
         lambda: asyncio.StreamReaderProtocol(lines), sys.stdin

@@ -14,6 +14,7 @@ from typing import Any
 import uvloop
 
 from stoker.errors import ConfigError, StokerError
+from stoker.net.tls import ignore_abandoned_handshakes
 
 HASH_SEED = {"PYTHONHASHSEED": "0"}
 """An agent that iterates over a set of strings must replay alike on every host."""
@@ -61,6 +62,7 @@ def raise_file_limit() -> None:
 
 
 async def _until_signalled(main: Coroutine[Any, Any, None]) -> None:
+    asyncio.get_running_loop().set_exception_handler(ignore_abandoned_handshakes)
     SIGNALLED_TWICE.set(twice := asyncio.Event())
     async with asyncio.TaskGroup() as tasks:
         task = tasks.create_task(main)

@@ -13,7 +13,7 @@ from math import inf
 from msgspec import json
 
 from stoker.host.core.effects import Outbox, SendToNode, TextStirred
-from stoker.host.core.past import ENDED_S, UNSENT_S, PastReply, replies_since
+from stoker.host.core.past import ENDED_S, PastReply, replies_since
 from stoker.host.core.state import SENT, FutureState, HostState, SessionState, ShardState, StepState
 from stoker.host.storage.history import History
 from stoker.limits import SESSION_BYTES_MAX
@@ -249,7 +249,7 @@ class LiveTexts:
         if history.updated_at < self._state.wall - ENDED_S:
             return
         self._recovered_s = self._state.now
-        if replies := replies | replies_since(history, history.updated_at - UNSENT_S):
+        if replies := replies | replies_since(history, self._state.wall - ENDED_S):
             self._keep(audience := self._audience(history.opened.uid), None)
             audience.inherited, audience.taken_over_s = replies, self._state.now
 

@@ -10,13 +10,12 @@ from stoker.protocol.outcomes import OK, Entry
 
 ENDED_S = 30.0
 """The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
-UNSENT_S = 10.0
-"""A viewer may lack the replies of an owner's last moments, or be this slow to notice a loss."""
 
 
 class PastReply(NamedTuple):
     at: float
     value: bytes
+    label: str
 
 
 def replies_since(history: History, at: float) -> dict[str, PastReply]:
@@ -27,8 +26,7 @@ def replies_since(history: History, at: float) -> dict[str, PastReply]:
 
 def last_replies(tail: list[Record], wall: float) -> dict[str, PastReply]:
     """Those of an owner's last moments, from the records that it left in the log."""
-    entries = [*_since((it for it in reversed(tail) if type(it) is Entry), wall - ENDED_S)]
-    return _replies(_since(entries, entries[0].at - UNSENT_S)) if entries else {}
+    return _replies(_since((it for it in reversed(tail) if type(it) is Entry), wall - ENDED_S))
 
 
 def _since(newest_first: Iterable[Entry], at: float) -> Iterable[Entry]:
@@ -37,7 +35,7 @@ def _since(newest_first: Iterable[Entry], at: float) -> Iterable[Entry]:
 
 def _replies(entries: Iterable[Entry]) -> dict[str, PastReply]:
     return {
-        f"{entry.agent}.{entry.index}": PastReply(entry.at, bytes(entry.value))
+        f"{entry.agent}.{entry.index}": PastReply(entry.at, bytes(entry.value), entry.label)
         for entry in entries
         if entry.status is OK and entry.finish_reason and entry.value
     }

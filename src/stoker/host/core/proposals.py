@@ -210,6 +210,8 @@ class Proposals:
                 entry.status = OutcomeStatus.FAILED
         entry.pool, entry.stop = state.billed_pool(step), result.stop
         entry.holds = result.holds
+        if session.was_watched and step.chat:
+            entry.label = future.call.label or future.owner.label
         if result.cache_shared:  # These would tell one tenant what another has asked.
             entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)
         if session.clean_up_limit and not withhold and future.call.at < session.cancelled_at:

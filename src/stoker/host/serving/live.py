@@ -328,10 +328,10 @@ def _from_journal(
     if session.tree and (agent := session.tree.live.get(path)):
         call.label = agent.label
     if past := inherited.get(future):
-        call.reply = past.value
+        call.reply, call.label = past.value, past.label or call.label
     for entry in reversed(session.history.journals.get(path, ())):
         if entry.index == int(index):
             if entry.status is OK and entry.finish_reason:
-                call.reply = bytes(entry.value)
+                call.reply, call.label = bytes(entry.value), entry.label or call.label
             break
     return call

@@ -275,6 +275,7 @@ class Replayer:
     def _resume_warm(self, shard: Shard, id: str) -> int:
         (copy, records), found = self._warm[shard].pop(id), shard.backlog.sessions[id]
         self._warm_queue.remove(shard, id)
+        replies = last_replies(found.tail, self._rt.wall())
         self._rt.handle(CopyGrew(copy, records, None))
         if not copies.is_sound(copy):
             self._queue.add(shard, shard.backlog, [id])
@@ -283,7 +284,7 @@ class Replayer:
         self._shards[shard].warm += 1
         self._shards[shard].warm_s = self._rt.now()
         shard.backlog.add_copy(id, copy)
-        self._rt.handle(Recovered(shard.state, id, copy.history, found.row, found.tail))
+        self._rt.handle(Recovered(shard.state, id, copy.history, found.row, found.tail, replies))
         self._rt.handle(Replay(shard.sessions[id], whole=True))
         self._on_resumed(shard)
         return WARM_BYTES
