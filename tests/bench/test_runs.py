@@ -74,6 +74,12 @@ def assert_faults_reach_one_machine(plan, data, server, machine):
     before, deployed = pids(), do("deploy")["victims"]
     assert set(deployed) == {name for name in nodes if "global" not in name} != set()
     assert {name for name, pid in pids().items() if pid != before[name]} == set(deployed)
+    before = set(pids().values())
+    assert do("deploy", "--in-place")["victims"] == deployed
+    new = [it.cmdline() for it in psutil.Process(server.pid).children() if it.pid not in before]
+    assert {words[-1] for words in new} == set(deployed)
+    replaced = {words[-1] for words in new if "--replace" in words}
+    assert replaced == {name for name in deployed if "instances" in name} != set()
 
 
 @pytest.mark.parametrize("placed", [False, True], ids=["users_at_the_driver", "users_on_machines"])

@@ -421,7 +421,8 @@ def drive(folder: Path, out: Path) -> None:
 @click.argument("do", type=click.Choice(["deploy", "starve"]))
 @click.option("--data", type=FOLDER, required=True, help="As it was given to `serve`.")
 @click.option("--for", "for_s", type=POSITIVE, default=60.0, help="How many seconds to starve.")
-def fault(folder: Path, do: str, data: Path, for_s: float) -> None:
+@click.option("--in-place", is_flag=True, help="Deploy nodes of instances with `node --replace`.")
+def fault(folder: Path, do: str, data: Path, for_s: float, in_place: bool) -> None:
     """Restart or starve this machine's part of the plan in FOLDER.
 
     Prints the fault when it is over, as an entry for `report --faults`.
@@ -434,7 +435,9 @@ def fault(folder: Path, do: str, data: Path, for_s: float) -> None:
 
     _stop_on_sigterm()
     run_spec, data = read_run_spec(folder), data.resolve()
-    doing = faults.deploy(run_spec, data) if do == "deploy" else faults.starve(data, for_s)
+    doing = (
+        faults.deploy(run_spec, data, in_place) if do == "deploy" else faults.starve(data, for_s)
+    )
     click.echo(msgspec.json.encode(uvloop.run(doing)))
 
 

@@ -15,6 +15,7 @@ from stoker.bench.faults.starving import SHARE, UsualCpu, starving
 from stoker.bench.remote.checking import connect
 from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.runs import Struck
+from stoker.config import NodeConfig
 from stoker.errors import ConfigError
 
 _USUAL_OVER_S = 3.0
@@ -39,12 +40,15 @@ class _Served:
 
 
 def _served(data: Path) -> dict[str, _Served]:
-    """By name. Each was started as `stoker node CONFIG NAME`, with its configuration in `data`."""
+    """By name. Each was started as `stoker node CONFIG NAME`, with its configuration in `data`.
+    A process that is being replaced gives way to its successor."""
     found: dict[str, _Served] = {}
-    for process in psutil.process_iter(["cmdline"]):
-        match process.info["cmdline"]:
+    processes = psutil.process_iter(["cmdline", "create_time"])
+    for process in sorted(processes, key=lambda it: it.info["create_time"] or 0):
+        match [word for word in process.info["cmdline"] or () if word != "--replace"]:
             case [*_, "stoker", "node", config, name] if Path(config).is_relative_to(data):
-                found.setdefault(name, _Served(process))
+                if name not in found or process.pid not in found[name].pids():
+                    found[name] = _Served(process)
     if not found:
         raise ConfigError(f"nothing is being served here with `--data {data}`")
     return found
@@ -63,10 +67,21 @@ async def starve(data: Path, for_s: float) -> Struck:
     return Struck("starve", began_at, time.time(), victims=sorted(served))
 
 
-async def deploy(run_spec: RunSpec, data: Path) -> Struck:
-    """SIGTERM the hosts and the nodes of instances, and wait until their successors are ready."""
+async def deploy(run_spec: RunSpec, data: Path, in_place: bool) -> Struck:
+    """SIGTERM the hosts and the nodes of instances, and wait until their successors are ready.
+    With `in_place`, `serve` replaces the nodes of instances instead."""
 
-    async def restart(process: psutil.Process, url: str) -> None:
+    async def replace(name: str) -> None:
+        machine = next(machine for machine, its in run_spec.machines.items() if name in its)
+        url, patient = run_spec.url(machine, f"replace/{name}"), aiohttp.ClientTimeout()
+        async with http.post(url, timeout=patient, raise_for_status=False) as response:
+            if not response.ok:
+                raise ConfigError(await response.text())
+
+    async def restart(node: NodeConfig) -> None:
+        if in_place and node.role == "instances":
+            return await replace(node.name)
+        process, url = served[node.name].process, f"https://{node.http}/ready"
         process.terminate()
         while process.is_running():  # noqa: ASYNC110 It is no child of this process.
             await asyncio.sleep(_LOOK_S)
@@ -79,7 +94,5 @@ async def deploy(run_spec: RunSpec, data: Path) -> Struck:
     served, began_at = _served(data), time.time()
     nodes = [it for it in run_spec.config.nodes if it.name in served and it.role != "global"]
     async with connect(run_spec) as http:
-        await asyncio.gather(
-            *(restart(served[it.name].process, f"https://{it.http}/ready") for it in nodes)
-        )
+        await asyncio.gather(*map(restart, nodes))
     return Struck("deploy", began_at, time.time(), victims=[it.name for it in nodes])

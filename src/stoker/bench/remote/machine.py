@@ -48,8 +48,9 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
     relay = GeneratorRelay(run_spec, machine, records, data / "logs")
 
     def roles() -> dict[int, str]:
-        children = cluster.children | standins.children
-        found = {child.pid: role_of(name, cluster.config) for name, child in children.items()}
+        children = [*(cluster.children | standins.children).items()]
+        children += [(name, old) for name, old in cluster.replaced if old.exit_code is None]
+        found = {child.pid: role_of(name, cluster.config) for name, child in children}
         return found | {generator.process.pid: "load" for generator in relay.running}
 
     meter, started_at = Meter(roles), time.time()
@@ -65,6 +66,15 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
         course = msgspec.json.decode(await request.read(), type=Course)
         return web.Response(body=await checker.find(course))
 
+    async def replaced(request: web.Request) -> web.Response:
+        if (name := request.match_info["name"]) not in cluster.children:
+            raise web.HTTPNotFound
+        try:
+            await cluster.replace(name)
+        except ConfigError as error:
+            return web.Response(status=409, text=str(error))
+        return web.Response()
+
     http, server, duties = connect(run_spec), web.Application(client_max_size=0), [meter.run]
     if machine in (checkers := run_spec.checkers):
         shutil.rmtree(copies := records / COPIES, ignore_errors=True)
@@ -72,6 +82,7 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
         server.router.add_post("/findings", findings)
         duties.append(checker.collect)
     server.router.add_post("/records", fetched)
+    server.router.add_post("/replace/{name}", replaced)
     server.router.add_get(GeneratorRelay.ROUTE, relay.handle)
     runner = web.AppRunner(server, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
