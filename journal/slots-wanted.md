@@ -38,4 +38,4 @@ The first run did not note when its two repeats began, and no later run had one.
 
 - **Slowdown** is the default policy's own estimate, which it already made for its goal. Working it out from each turn's timeline would serve any policy, but costs a walk of all its calls.
 - **The first token** is timed where a host first has text for a viewer. A viewer who opens a chat in the middle of a turn would add minutes, so a turn that gains a viewer after its first second is left out.
-- **Usage** is added up as a session's entries are applied, so it needs no record of its own, and is right after any takeover. A resting session's row has it as packed bytes. With the metrics, that costs a step 80 bytecodes of 15,000. My first version scanned 256 old waiters at each summary, which the budget's test caught as 200 more.
+- **Usage** is added up as a session's entries are applied, so a step needs no record of its own for it. My test of that passed, and a tester still saw 680 steps shrink to 310. A chunk leaves out the steps of ended agents, but only in a session too large to be rewritten whole. Such a chunk now ends with the totals. A resting session's row has it as packed bytes. With the metrics, that costs a step 80 bytecodes of 15,000. My first version scanned 256 old waiters at each summary, which the budget's test caught as 200 more.

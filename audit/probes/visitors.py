@@ -74,7 +74,7 @@ async def user_tokens_in_a_storm(lab):
     for group, token in tokens.items():
 
         async def has_heard_all(group=group, token=token):
-            path = f"/v1/sessions/{group},chat/events?limit=1000"
+            path = f"/v1/sessions/{group},chat/events"
             events = (await lab.call("GET", path, tenant=token)).body["events"]
             return bool(events) and [each["value"] for each in events] == sent[group]
 

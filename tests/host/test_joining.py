@@ -8,7 +8,7 @@ from stoker.config import InstanceConfig, NodeConfig
 from stoker.host.cluster.presence import LEFT_AFTER_S, RETIRE_AFTER_S
 from stoker.observe.overview import Window, summarise
 from stoker.protocol.requests import ReadStats
-from tests.host.rig import reach, simulated
+from tests.host.rig import crash_hosts, reach, simulated
 
 GONE_S = LEFT_AFTER_S + 15
 
@@ -96,13 +96,20 @@ async def test_a_lost_pod_whose_address_is_used_again_does_not_come_back(c):
 
 
 @simulated()
-async def test_a_pool_that_has_shrunk_to_nothing_waits_and_asks_for_slots(c):
+async def test_a_pool_that_begins_with_or_shrinks_to_nothing_waits_and_asks_for_slots(c):
     for node in c.config.nodes:
         node.instances = [each for each in node.instances if each.pool != "sandbox"]
     for name in "instances-0", "instances-1":
         c.kill(name)
         c.start(name)
+    await asyncio.sleep(5)
+    await crash_hosts(c)
+    first = await c.user.open("once")
+    await asyncio.sleep(10)
+    assert (await pool(c)).slots_wanted == 1
+    assert "No sandbox has joined" in str((await overview(c)).warnings)
     await join(c, sandbox("pod-a"), sandbox("pod-b"))
+    assert await first.result() == "once@1"
     await asyncio.gather(c.stop("pod-a"), c.stop("pod-b"))
     await asyncio.sleep(2 * GONE_S)
     assert (await pool(c)).slots_wanted == 0

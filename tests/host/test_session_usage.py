@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.host.rig import Parrot, crash_hosts, simulated, turn
+import stoker
+from tests.host.rig import Parrot, crash_hosts, noise, simulated, turn
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -29,6 +30,23 @@ async def test_usage_outlasts_restarts_rests_takeovers_and_the_end(c, restarts):
         for name in "steps", "prompt_tokens", "cached_tokens", "output_tokens":
             assert getattr(own, name) == getattr(billed, name)
     assert usage["model"].output_tokens == 30
+
+
+@simulated()
+async def test_a_chunk_that_leaves_out_ended_agents_steps_keeps_their_usage(c):
+    @c.app.agent
+    async def errands(ballast: str) -> None:
+        """Its argument makes it too large to be rewritten whole at each pass."""
+        while await stoker.receive(bool):
+            stoker.emit(await c.app.agents["once"]())
+
+    await crash_hosts(c)
+    session = await c.user.open("errands", {"ballast": noise(0, 500_000)})
+    for count in range(1, 6):
+        await turn(session, True)
+        await asyncio.sleep(130)
+        await crash_hosts(c)
+        assert (await session.status()).usage["sandbox"].steps == count
 
 
 @simulated()

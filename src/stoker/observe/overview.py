@@ -213,6 +213,7 @@ def summarise(
     }
     for instance in (expected | {each.name: each for each in stats.instances}).values():
         by_pool[instance.pool].append(instance)
+    by_pool.setdefault(SANDBOX_POOL, [])  # An autoscaler may have yet to start its first.
     cells = stats.cells or [CellStats(0, True, stats.global_controller, stats.directive)]
     answered = [cell for cell in cells if cell.answered]
     overview = Overview(
@@ -456,6 +457,8 @@ def _of_fleet(overview: Overview) -> Iterator[str]:
             f"service time. The promise allows {LATE_SHARE_MAX:.0%}."
         )
     for pool in overview.pools:
+        if pool.slots_wanted and not pool.instances:
+            yield "No sandbox has joined the cluster, so calls of tools wait."
         if lost := [each.name for each in pool.instances if each.state == "lost"]:
             yield f"Instances of {pool.name} that are not serving: {some_of(lost)}."
         predicted, observed = pool.hit_rate_predicted, pool.hit_rate_observed

@@ -644,8 +644,9 @@ class HostState:
         return self.new_sessions_version() if is_old else ""
 
     def knows_pool(self, pool: str) -> bool:
+        """The pool of sandboxes always exists, since its first may have yet to join."""
         configured = (each.pool for node in self.config.nodes for each in node.instances)
-        return pool in self.fleet.pools or pool in configured
+        return pool in self.fleet.pools or pool == SANDBOX_POOL or pool in configured
 
     def billed_pool(self, step: StepState) -> str:
         """Empty if there is no such pool, since its name may then be any text of a user's."""

@@ -41,6 +41,7 @@ from stoker.host.storage.records import (
     Record,
     Row,
     Segment,
+    Tallied,
     aside_prefix,
     chunk_key,
     chunk_prefix,
@@ -316,12 +317,14 @@ class Compactor:
         chunk = _Chunk(session, log.applied, len(session.uncompacted))
         stubs = {id(s.record): s.stub for s in log.spills.get(session.id, ()) if is_large(s.record)}
         records: list[Record] = []
-        size = row.stored_bytes if row else 0
+        size, usage = row.stored_bytes if row else 0, dict(history.usage)
         async for run in _runs(session.uncompacted[:], breathe):
             needed = _needed([stubs.get(id(r), r) for r in run] if stubs else run, history)
             size += sum(map(weight, needed))
             chunk.spilled += spilled_in(needed)
             records += needed
+        if len(records) < chunk.records:
+            records.append(Tallied(usage))
         chunk.stored_bytes = size
         is_new = history.size < CHUNK_BYTES_MIN and not (chunk.spilled or (row and row.blob_bytes))
         may_shed = history.restart_count or history.size > archiving.DUE_BYTES

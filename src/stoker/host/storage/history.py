@@ -41,6 +41,7 @@ from stoker.host.storage.records import (
     Spilled,
     Stood,
     Suspected,
+    Tallied,
     Ticked,
     Traced,
     Unheeded,
@@ -528,6 +529,8 @@ class History(Struct):
                 self.loans.setdefault(maker, {})[number] = Loan(agent, old.count + 1, old.saved)
             case Traced():
                 self._trace(record)
+            case Tallied(usage):
+                self.usage = dict(usage)
             case Spilled():
                 raise AssertionError("a large record must be read before it is applied")
         return None

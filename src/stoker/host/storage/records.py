@@ -21,6 +21,7 @@ from msgspec import Struct
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import Entry, Failure, Saved, Suspicion
 from stoker.protocol.stored import FORMAT
+from stoker.protocol.usage import Counts
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
 ENDINGS = get_args(Ending)
@@ -314,6 +315,12 @@ class Pinned(_Record, tag=40):
     files: Kept
 
 
+class Tallied(_Record, tag=45):
+    """The session's whole usage so far. It ends a chunk that leaves out steps of ended agents."""
+
+    usage: dict[str, Counts]
+
+
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
@@ -352,7 +359,7 @@ Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
     | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked | Saved | Rested | Kept
-    | Upgraded | Pinned
+    | Upgraded | Pinned | Tallied
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
