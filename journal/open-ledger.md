@@ -30,10 +30,6 @@ If B's log grew within 30 s of the thaw, it cannot tell that from a majority tha
 
 This has the cause and the test of the first case, and nothing was tried in code. Without Linux 5.6 and the right to trace its child, a supervisor cannot learn where etcd stopped writing, so every stop is like a power cut. Nor can it shorten the timeouts of etcd's sockets, so etcd 3.5 can stay silent for two minutes after a partition. `tests/known/test_open_rest.py` shows that the timeout is missing, but not the silence. On a full file system that copies on write, the record of a stop may be refused although room was reserved. The supervisor keeps it in memory too, so that matters only if it also restarts.
 
-## A lone member's damaged value stops backups
-
-A snapshot ends at a value that fails its checksum, so `stoker backup` names the key and saves nothing. Nothing was tried in code. Leaving the key out is not safe, since a restore could then serve a session without part of its history. The file would have to mark the value as damaged, which changes its format. The test is in `tests/known/test_ledger.py`.
-
 ## Large values and the blob store
 
 **A session whose large value waits cannot be closed.** Its records commit in order, and its end would follow a record that has no blobs. Dropping that record needs the session to be replayed without it, which today is done only for a whole shard. A deletion may use the disks' reserve, so it works on a full store. A close may not, since it frees nothing. Nothing more was tried. The test is in `tests/known/test_open_space.py`.

@@ -24,8 +24,6 @@ Each has a line in the README's known issues. This page says which have no fix, 
 
 **Timelines and counts of a session that has stopped.** Both are now mostly fixed. [What is left](open-agents-and-deploys.md) is listed with the bugs of agents.
 
-**A shard with a value that fails its checksum does not move,** since [that would delete the only copy](bugs/one-damaged-value-stopped-a-lone-members-shards.md).
-
 **A second tenant in the file, beside a server that cannot be shared.** [A refusal in `stoker token` was built and undone](bugs/commands-accepted-servers-that-could-not-serve.md), and nothing checks an edit by hand. The sessions park, name the cause and lose nothing.
 
 ## One that did not repeat

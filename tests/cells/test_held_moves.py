@@ -1,12 +1,12 @@
 """A shard stays until all of it can move, and its sessions would run in the other cell as here."""
 
 import asyncio
-from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 
+import stoker
 from stoker import sim
 from stoker.blobs.names import name_blob
 from stoker.host.moving import exporter
@@ -147,26 +147,27 @@ def test_a_damaged_shard_gives_its_sandboxes_up_and_moves_as_it_is(mended_in):
     sim.run(main())
 
 
-async def retire_with_a_bad_checksum(c):
-    """Try for two minutes to retire the first cell. One batch of its log is then damaged."""
-    await turn(await c.user.open("mirror"), "It holds no sandbox, so nothing else delays it.")
-    key, read = stored(c, b"log/")[0][0], LedgerClient.read
-
-    async def checked(ledger, ranges):
-        found = await read(ledger, ranges)
-        if any(key in dict(items) for items in found):
-            raise Damaged(key)
-        return found
-
-    with patch.object(LedgerClient, "read", checked), suppress(TimeoutError):
-        await crash_hosts(c)
-        await add(c, 1)
-        await asyncio.wait_for(c.growth.retire(0, c.said.append), 120)
-
-
 @in_virtual_time
-async def test_a_value_that_fails_its_checksum_holds_only_its_own_shard_and_is_named():
+async def test_a_value_that_fails_its_checksum_moves_with_the_bytes_that_were_found():
     async with first_cell(shards=4, hosts=1) as c:
-        await retire_with_a_bad_checksum(c)
-        cell = (await c.growth.survey()).cells[0]
-        assert len(cell.shards) == 1 and "does not match its checksum" in " ".join(cell.troubles)
+        session = await c.user.open("mirror")
+        await turn(session, "It holds no sandbox, so nothing else delays it.")
+        (key, sound), read = stored(c, b"log/")[0], LedgerClient.read
+
+        async def checked(ledger, ranges):
+            found = await read(ledger, ranges)
+            if any((key, sound) in items for items in found):
+                raise Damaged(key, sound)
+            return found
+
+        with patch.object(LedgerClient, "read", checked):
+            await crash_hosts(c)
+            await add(c, 1)
+            await asyncio.wait_for(c.growth.retire(0, c.said.append), 240)
+        assert (await c.growth.survey()).retired == {0}
+        with pytest.raises(stoker.StokerError, match="cannot be read"):
+            await session.status()
+        assert (moved := c.stores[1].items[key]) != sound and moved.endswith(sound)
+        c.stores[1].apply([], [Put(key, sound)])
+        await crash_hosts(c)
+        assert await turn(session, "again")

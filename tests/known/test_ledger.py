@@ -8,17 +8,12 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from stoker.cluster.data.backup import back_up
-from stoker.cluster.data.shape import check_shape
-from stoker.errors import ConfigError
-from stoker.ledger.checksums import Damaged, seal
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.wire import etcd_pb2 as pb
 from tests.ledger import conftest as ledger_fixtures
-from tests.ledger.test_damage import BILL, KEY
 from tests.ledger.test_objections import first_of_three
 
 make_members, trio = ledger_fixtures.make_members, ledger_fixtures.trio
@@ -109,18 +104,3 @@ async def test_what_a_member_committed_before_a_short_freeze_does_not_outlive_a_
     with suppress(StopAsyncIteration):
         await run._tend(None, None)
     assert not run.committing
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a snapshot ends at a damaged value, and a backup has no way to mark one as missing",
-)
-async def test_a_lone_member_s_damaged_value_does_not_cost_the_whole_backup(make_members, tmp_path):
-    await (single := make_members(1)).bring_up()
-    await with_retries(partial(check_shape, [single.client], 8))
-    await back_up([single.client], 8, tmp_path / "before")
-    await single.put_bare(KEY, seal(KEY, BILL).replace(b"1000", b"9000"))
-    with suppress(Damaged, ConfigError):
-        await back_up([single.client], 8, tmp_path / "after")
-    assert (tmp_path / "after").exists() or (tmp_path / "after.incomplete").exists()

@@ -16,7 +16,6 @@ from stoker.observe.logs import redact
 from stoker.protocol import stored
 from stoker.sandbox.execution import _step_of
 from tests.cells.test_growing import add, counts, first_cell
-from tests.cells.test_held_moves import retire_with_a_bad_checksum
 
 
 def open_bug(reason):
@@ -64,13 +63,3 @@ def test_a_cell_whose_every_disk_goes_back_serves_no_shard_that_has_left():
             return "started"
 
     assert sim.run(main()) != "started"
-
-
-@open_bug("its bytes cannot be copied through the checksum, and a move would delete them")
-def test_a_cell_whose_only_copy_of_a_batch_fails_its_checksum_can_be_retired():
-    async def main():
-        async with first_cell(shards=1) as c:
-            await retire_with_a_bad_checksum(c)
-            return (await c.growth.survey()).retired
-
-    assert sim.run(main()) == {0}

@@ -5,7 +5,6 @@ import errno
 import socket
 import subprocess
 from contextlib import closing, suppress
-from functools import partial
 from unittest.mock import Mock, patch
 
 import pytest
@@ -14,11 +13,6 @@ from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from stoker.errors import StokerError
 from stoker.host.cluster.heartbeat import HeartbeatMonitor
-from stoker.host.shards.reading import read_shards
-from stoker.host.storage.records import row_key
-from stoker.ledger.checksums import seal
-from stoker.ledger.interface import LedgerUnavailable, Put, Range
-from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import descriptors
 from stoker.ledger.supervisor.sockets import Sockets
 from stoker.protocol import operations as op
@@ -33,7 +27,6 @@ from tests.host.test_history_in_blobs import one_disk  # noqa: F401
 from tests.host.test_weights import moves_in, starved
 from tests.known.test_fairness import A_FIFTH_LOST, LONG_CONTEXTS, TOO_MANY_CONTEXTS, known
 from tests.ledger import conftest as ledger_fixtures
-from tests.ledger.test_damage import BILL
 from tests.policy.office import in_office
 
 make_members, trio = ledger_fixtures.make_members, ledger_fixtures.trio
@@ -85,17 +78,6 @@ def test_the_connections_of_a_child_that_cannot_be_traced_give_up_on_silence(mon
         with suppress(OSError), closing(Sockets(child.pid)) as sockets:
             sockets.limit_new()
         assert listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
-
-
-@known("a read passes over each member in turn, in the hope of a sound copy")
-async def test_a_value_that_is_damaged_on_every_member_holds_up_no_other_shard(trio):
-    keys, found = [row_key(shard, "s") for shard in range(2)], {}
-    await with_retries(partial(trio.client.txn, [], [Put(keys[1], BILL)]))
-    await trio.put_bare(keys[0], seal(keys[0], BILL).replace(b"1000", b"9000"))
-    ranges = {shard: [Range.key(key)] for shard, key in enumerate(keys)}
-    with suppress(LedgerUnavailable):
-        found = await with_retries(partial(read_shards, trio.client, ranges, 1), 3)
-    assert found.get(1) == [[(keys[1], BILL)]]
 
 
 @known("its weight is only halved, after each few seconds of lag")

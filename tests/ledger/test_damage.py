@@ -11,6 +11,9 @@ from functools import partial
 import pytest
 from msgspec import DecodeError
 
+from stoker.cluster.data.backup import back_up, load, summarise
+from stoker.cluster.data.shape import check_shape
+from stoker.errors import ConfigError
 from stoker.host.shards.reading import read_shards
 from stoker.host.storage.records import row_key
 from stoker.ledger.checksums import Damaged, seal, unseal
@@ -208,3 +211,31 @@ async def test_a_lone_member_s_damaged_value_holds_up_no_other_shard(make_member
     assert found[1] == [[(keys[1], BILL)]]
     with pytest.raises(DecodeError):
         stored.decode(found[0][0][0][1], str)
+
+
+async def test_a_value_that_is_damaged_on_every_member_holds_up_no_other_shard(trio):
+    keys = [row_key(shard, "s") for shard in range(2)]
+    await with_retries(partial(trio.client.txn, [], [Put(keys[1], BILL)]))
+    await trio.put_bare(keys[0], rotten := seal(keys[0], BILL).replace(b"1000", b"9000"))
+    ranges = {shard: [Range.key(key)] for shard, key in enumerate(keys)}
+    found = await with_retries(partial(read_shards, trio.client, ranges, 1))
+    assert found == {0: [[Damaged(keys[0], rotten).item]], 1: [[(keys[1], BILL)]]}
+    with pytest.raises(Damaged):
+        await trio.client.txn([], [], ranges[0])
+
+
+async def test_a_backup_saves_all_but_a_lone_member_s_damaged_value(make_members, tmp_path):
+    await (single := make_members(1)).bring_up()
+    await with_retries(partial(check_shape, [single.client], 8))
+    keys = [row_key(shard, "s") for shard in range(2)]
+    await single.client.txn([], [Put(KEY, BILL)])
+    await back_up([single.client], 8, path := tmp_path / "backup")
+    before = path.read_bytes()
+    for key in keys:
+        await single.put_bare(key, rotten := seal(key, BILL).replace(b"1000", b"9000"))
+    with pytest.raises(ConfigError, match=r"row/0000/s.* 2 such.*backup\.incomplete"):
+        await back_up([single.client], 8, path)
+    assert path.read_bytes() == before
+    summarise(partly := tmp_path / "backup.incomplete")
+    saved = load(partly)[1].items
+    assert saved[KEY] == BILL and (keys[1], saved[keys[1]]) == Damaged(keys[1], rotten).item

@@ -19,23 +19,34 @@ _MARK = b"\x03\xc1"
 """The format that brought checksums, and a byte that starts no MessagePack value. So no single
 damaged byte makes a value pass for one of an earlier format."""
 _HEAD_BYTES = len(_MARK) + 8
+_SET_ASIDE = b"\x06\xc1damaged:"
 _EARLIER_FORMATS = (b"\x01", b"\x02")
 _SUPERVISORS_PREFIX = b"ledger/"
 """These values stay bare, since supervisors of earlier releases read them during an upgrade."""
 
 
 class Damaged(LedgerUnavailable):
-    def __init__(self, key: bytes) -> None:
+    def __init__(self, key: bytes, data: bytes = b"") -> None:
         super().__init__(
             f"the ledger's value for {key.decode(errors='replace')!r} does not match its checksum, "
             "so the disk that it was read from is damaged"
         )
-        self.key = key
+        self.key, self.data = key, data
+
+    @property
+    def item(self) -> tuple[bytes, bytes]:
+        """Its value is one that nothing decodes, and that ends with the bytes as they were found.
+        So a backup or a move can carry it, and it might yet be repaired."""
+        return self.key, _SET_ASIDE + self.data
+
+
+def is_set_aside(value: bytes) -> bool:
+    return value.startswith(_SET_ASIDE)
 
 
 async def read_past_damage(ledger: Ledger, ranges: Sequence[Range]) -> list[Items]:
     """Like `Ledger.read`, for a caller that can set one value aside. A damaged value of which the
-    ledger has no other copy comes back as bytes that nothing decodes."""
+    ledger has no other copy comes back as in `Damaged.item`."""
     try:
         return await ledger.read(ranges)
     except Damaged:
@@ -48,7 +59,7 @@ async def _range_past_damage(ledger: Ledger, span: Range) -> Items:
         try:
             return found + (await ledger.read([span]))[0]
         except Damaged as error:
-            found += *(await ledger.read([Range(span.start, error.key)]))[0], (error.key, _MARK)
+            found += *(await ledger.read([Range(span.start, error.key)]))[0], error.item
             span = Range(Range.key(error.key).end, span.end)
 
 
@@ -68,7 +79,7 @@ def unseal(key: bytes, data: bytes) -> bytes:
         return data
     value = data[_HEAD_BYTES:]
     if data[:_HEAD_BYTES] != _head(key, value):
-        raise Damaged(key)
+        raise Damaged(key, data)
     return value
 
 

@@ -168,7 +168,7 @@ class EtcdLedger:
                 break
             expected = held
         answers = reply.responses[-len(reads) :] if reads else ()
-        found = [self._items(answer.range) for answer in answers]
+        found = [self._items(it.range, only_reads=not (guards or writes)) for it in answers]
         return Committed(reply.succeeded, reply.header.revision, found)
 
     def _as_held(
@@ -186,13 +186,31 @@ class EtcdLedger:
             for (key, value), before in zip(guards, sent, strict=True)
         ]
 
-    def _items(self, page: pb.RangeResponse, is_only_copy: bool = False) -> Items:
+    def _items(self, page: pb.RangeResponse, only_reads: bool = False) -> Items:
+        """A caller that `only_reads` gets `Damaged`, and may then read past that value."""
         try:
             return [(kv.key, unseal(kv.key, kv.value)) for kv in page.kvs]
         except Damaged as error:
-            if is_only_copy:  # The caller may set that value aside.
-                raise
-            raise self.pass_over(str(error)) from None
+            failure = self.pass_over(str(error))
+            raise error if only_reads else failure from None
+
+    def _page_items(
+        self, page: pb.RangeResponse, member: int, damaged: dict[bytes, set[int]], past: bool
+    ) -> Items:
+        """`damaged` has the members at which each key has failed its checksum in this read. Only
+        once that is all of them is there no sound copy to wait for."""
+        items: Items = []
+        for kv in page.kvs:
+            try:
+                items.append((kv.key, unseal(kv.key, kv.value)))
+            except Damaged as error:
+                damaged.setdefault(kv.key, set()).add(member)
+                if len(damaged[kv.key]) < len(self.channels):
+                    raise self.pass_over(str(error)) from None
+                if not past:
+                    raise
+                items.append(error.item)
+        return items
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
         found: list[Items] = [[] for _ in ranges]
@@ -206,15 +224,16 @@ class EtcdLedger:
         revision: int = 0,
         attempts: int = _READ_ATTEMPTS,
         anchor: Put | None = None,
+        past_damage: bool = False,
     ) -> AsyncIterator[tuple[int, Items]]:
         """Pieces of the ranges, each with its range's index. Revision 0 is always the newest.
 
         An empty transaction learns the ledger's revision, and then any member that has reached it
         can answer alone. etcd limits a page by keys, not bytes, so the limit follows the sizes seen
         so far. An `anchor` is the write that made the revision, and only a member that agrees is
-        read from.
+        read from. `past_damage` is as in `read_past_damage`.
         """
-        unread = deque(enumerate(ranges))
+        unread, damaged = deque(enumerate(ranges)), dict[bytes, set[int]]()
         page_keys, failures, current = _PAGE_KEYS_FIRST, 0, revision > 0
         while unread:
             batch = [unread.popleft() for _ in range(min(len(unread), TXN_OPS_MAX, page_keys))]
@@ -224,13 +243,13 @@ class EtcdLedger:
                         await self._exchange(_transaction([], [], []), 0)
                     current = True
                 spans = [span for _, span in batch] + ([Range.key(anchor.key)] if anchor else [])
-                pages = await self._page(spans, page_keys // len(batch), revision)
+                member, pages = await self._page(spans, page_keys // len(batch), revision)
                 if anchor and not shows(pages.pop(), anchor, revision):
                     raise self.pass_over()
-                found = [self._items(page, len(self.channels) == 1) for page in pages]
+                found = [self._page_items(page, member, damaged, past_damage) for page in pages]
             except EtcdError as error:
                 failures += 1
-                if failures == attempts:
+                if failures >= (max(attempts, len(self.channels)) if damaged else attempts):
                     raise
                 if current and error.timed_out:  # The values may be huge.
                     page_keys = max(1, page_keys // 16)
@@ -247,7 +266,10 @@ class EtcdLedger:
             fitting = _PAGE_BYTES * (keys + 1) // (size + 1)
             page_keys = max(1, min(fitting, 4 * page_keys, _PAGE_KEYS_MAX))
 
-    async def _page(self, spans: list[Range], limit: int, revision: int) -> list[pb.RangeResponse]:
+    async def _page(
+        self, spans: list[Range], limit: int, revision: int
+    ) -> tuple[int, list[pb.RangeResponse]]:
+        """Also returns the id of the member that has answered."""
         request = pb.TxnRequest()
         for span in spans:
             target = request.success.add().range
@@ -256,7 +278,7 @@ class EtcdLedger:
         wide = any(_end(span) for span in spans)
         async with self._reading:
             reply = await self._send(request, _PAGE_BYTES // 4 if wide else 0)
-        return [answer.range for answer in reply.responses]
+        return reply.header.member_id, [answer.range for answer in reply.responses]
 
     async def _send(self, request: pb.TxnRequest, size: int) -> pb.TxnResponse:
         reply = await self._exchange(request, size)

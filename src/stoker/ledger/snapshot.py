@@ -25,19 +25,20 @@ _TIMEOUT_S = 2.0
 
 
 async def snapshot(ledger: Ledger, cuts: Iterable[bytes] = ()) -> AsyncIterator[Items]:
-    """Pages of keys and values.
+    """Pages of keys and values. One of which there is no sound copy is as in `Damaged.item`.
 
     For each page etcd counts all the keys that are left in the range, and applies no write
     meanwhile. So name the keys that cut a large ledger into short ranges.
     """
     if not isinstance(ledger, EtcdLedger):  # With one copy, every read is a snapshot.
-        for items in await ledger.read(DATA):
+        for items in await checksums.read_past_damage(ledger, DATA):
             yield items
         return
     key = HOLDS + secrets.token_hex(8).encode()
     revision, anchor = await with_retries(partial(_moment, ledger, key))
     for span in _pieces(set(cuts)):
-        async for _, items in ledger.pages([span], revision, attempts=30, anchor=anchor):
+        pages = ledger.pages([span], revision, attempts=30, anchor=anchor, past_damage=True)
+        async for _, items in pages:
             yield items
             await with_retries(partial(_hold, ledger, key, revision))
     with suppress(LedgerUnavailable):

@@ -47,6 +47,7 @@ from stoker.host.storage.uptime import UPTIME_KEY
 from stoker.ledger import large_values
 from stoker.ledger.batching import in_batches
 from stoker.ledger.channel import EtcdError
+from stoker.ledger.checksums import Damaged, is_set_aside
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
     TXN_OPS_MAX,
@@ -97,15 +98,19 @@ async def back_up(
 ) -> int:
     """Save each ledger as it was at one moment, while it runs. Returns the number of keys."""
     attempt = partial(_back_up, ledgers, shards, token_digests)
-    gone, lost, setbacks = set[str](), set[str](), 0
+    gone, lost, damaged, setbacks = set[str](), set[str](), set[bytes](), 0
     while True:
-        target = path.with_name(f"{path.name}{_INCOMPLETE}") if lost else path
+        target = path.with_name(f"{path.name}{_INCOMPLETE}") if lost or damaged else path
         try:
-            keys = await attempt(target, lost)
+            keys = await attempt(target, lost, damaged)
             break
         except EtcdError as error:
             if "compacted" not in str(error) or (setbacks := setbacks + 1) == _TRIES:
                 raise
+        except Damaged as error:
+            if error.key in damaged:  # The backup itself must read this one.
+                raise
+            damaged.add(error.key)
         except FramesMissing:
             if (setbacks := setbacks + 1) == _TRIES:
                 raise
@@ -114,9 +119,11 @@ async def back_up(
             if not again and gone and (setbacks := setbacks + 1) == _TRIES:
                 raise
             gone, lost = error.names, lost | again
-    if lost:
+    if lost or damaged:
+        causes = [f"{BlobsGone(lost)}, so their sessions cannot be read"] if lost else []
+        causes += [f"{Damaged(min(damaged))}, and {len(damaged)} such in all"] if damaged else []
         raise ConfigError(
-            f"{BlobsGone(lost)}, so their sessions cannot be read. Everything else is "
+            f"{'. Also, '.join(causes)}. Everything else is "
             f"saved in {target}. Keep your earlier backups, which may have those sessions"
         )
     return keys
@@ -128,7 +135,9 @@ async def _back_up(
     digests: list[str] | None,
     path: Path,
     lost: Set[str],
+    damaged: set[bytes],
 ) -> int:
+    """It raises `Damaged` if it meets such a value and knew of none, and otherwise adds to them."""
     shapes = await _shapes(ledgers, shards)
     keys, names = 0, [dict[str, None]() for _ in ledgers]
     async with backup_blobs.pinned(ledgers):
@@ -137,6 +146,10 @@ async def _back_up(
                 write(Header(shards, len(ledgers), time.time(), digests, shapes))
                 async with hold_moves(ledgers, f"backup.{secrets.token_hex(6)}"):
                     async for page in _pages(ledgers, shapes):
+                        for key in (key for key, value in page.items if is_set_aside(value)):
+                            if not damaged:
+                                raise Damaged(key)
+                            damaged.add(key)
                         write(page)
                         keys += len(page.items)
                         needed = await blobs_needed(ledgers[page.position], page.items)

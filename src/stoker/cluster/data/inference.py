@@ -11,6 +11,7 @@ from stoker.host.shards.expiry import has_expired, seems_idle
 from stoker.host.storage.chunks import read_log
 from stoker.host.storage.records import Head, Opened, Row, head_key, log_prefix, row_prefix
 from stoker.host.storage.uptime import UPTIME_KEY
+from stoker.ledger.checksums import is_set_aside
 from stoker.ledger.interface import Items
 from stoker.protocol import stored
 
@@ -24,7 +25,7 @@ def infer_served_with(served: ServedWith, shards: int, items: Items, taken_at: f
     heads, defaults = dict(items), ClusterConfig(app="")
     served_s = stored.decode(heads[UPTIME_KEY], float) if UPTIME_KEY in heads else 0.0
     by_prefix: dict[bytes, Items] = {}
-    for key, value in sorted(items):
+    for key, value in sorted(each for each in items if not is_set_aside(each[1])):
         by_prefix.setdefault(key[: len(row_prefix(0))], []).append((key, value))
     tenants: set[str] = set()
     limits_s: dict[str, float] = {}

@@ -28,7 +28,7 @@ from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.revoking import bindings_under, forget, kept_s, revoking
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.log import BackgroundWrite
-from stoker.host.storage.records import ENDINGS, shard_prefixes
+from stoker.host.storage.records import ENDINGS
 from stoker.ledger.checksums import Damaged
 from stoker.ledger.interface import Ledger, Put, Range
 from stoker.ledger.retry import with_retries
@@ -67,6 +67,15 @@ def _versions(shard: Shard) -> set[str]:
     return stored | {s.history.opened.version for s in shard.sessions.values() if not s.finishing}
 
 
+def _unnoticed_damage(shard: Shard, keys: list[bytes]) -> bytes:
+    """One of its keys that was damaged only after this host had read it, if there is any."""
+    for key in () if shard.damage else keys:
+        _, number, id, *_ = key.decode(errors="replace").split("/")
+        if int(number) == shard.number and id not in shard.unreadable:
+            return key
+    return b""
+
+
 def _is_unbound(shard: Shard) -> bool:
     return all(session.unbound for session in shard.sessions.values()) and not _kept_warm(shard)
 
@@ -102,8 +111,6 @@ class Exporter:
         self._open_ledger = open_ledger
         self._intents = Intents(ctx.ledger)
         self._revoked = WeakKeyDictionary[Shard, set[Binding]]()
-        self._damaged_keys: set[bytes] = set()
-        """Those that a move could not read. Their shards may have been sound when taken over."""
         self._unbinding: list[Shard] = []
         """The shards that this pass asked to give up their sandboxes. They take no new ones until a
         pass leaves them out, or a slow method would be started and stopped for ever."""
@@ -119,8 +126,6 @@ class Exporter:
                     async with self._open_ledger(cell) as ledger:
                         await self._send_batch(shards, ledger, cell)
                 except Unavailable as error:
-                    if isinstance(error, Damaged):
-                        self._damaged_keys.add(error.key)
                     troubles.append(f"Shards cannot move to cell {cell}: {error}.")
             for shard in earlier:
                 shard.state.leaving = shard in self._unbinding
@@ -178,13 +183,6 @@ class Exporter:
         return [shard for shard in shards if not causes[shard]]
 
     async def _obstacle(self, shard: Shard, target: TargetCell) -> str:
-        prefixes = tuple(shard_prefixes(shard.number))
-        is_suspect = any(key.startswith(prefixes) for key in self._damaged_keys)
-        try:
-            if is_suspect or shard.damage or shard.unreadable:
-                await self._ctx.ledger.read([*map(Range.prefix, prefixes)])
-        except Damaged as error:  # A move would delete the only bytes that could be repaired.
-            return str(error)
         for id in list(shard.unreadable):
             (held,) = await self._ctx.ledger.read([Range.prefix(binding_key(f"{id}~"))])
             # The prefix also covers other tenants' sessions of the same id.
@@ -230,7 +228,12 @@ class Exporter:
         await self._until(lambda: all(done() for done in compacted), COMPACT_WAIT_S)
         epochs = {shard.number: shard.epoch for shard in shards if shard.owned}
         expected = await transfer.prepare(epochs, COPY_BYTES_PER_S / self.hosts)
-        return [shard for shard in shards if shard.owned and shard.number in expected]
+        for shard in shards:
+            if key := _unnoticed_damage(shard, transfer.damaged):
+                why = "This host may have a sound copy, so the shard stays until that is written"
+                transfer.unreadable[shard.number] = f"{Damaged(key)}. {why} or the host restarts"
+        movable = {*expected} - transfer.unreadable.keys()
+        return [shard for shard in shards if shard.owned and shard.number in movable]
 
     async def _seal(self, shards: list[Shard], target: TargetCell, cell: int) -> list[int]:
         """A sandbox reads only its own cell's revocations, so no binding may outlast the seal."""

@@ -32,6 +32,7 @@ from stoker.host.storage.reader import blobs_named, blobs_needed
 from stoker.host.storage.records import Head, HeadState, head_key, shard_prefixes
 from stoker.host.storage.uptime import STEP_MAX_S, read_uptime
 from stoker.ledger.batching import in_batches
+from stoker.ledger.checksums import is_set_aside
 from stoker.ledger.frame_keys import closings, sources_key
 from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range, Write
 from stoker.protocol import stored
@@ -59,6 +60,8 @@ class ShardTransfer:
         self._importing: dict[int, bytes | None] = {}
         self.unreadable: dict[int, str] = {}
         """For each shard with a blob that the last copy could not read: which, and whose."""
+        self.damaged: list[bytes] = []
+        """The keys whose values had no sound copy at the last `prepare`. They move as they are."""
         self._copied: set[str] = set()
         """The blobs that the target has confirmed. It keeps them while it has those heads."""
 
@@ -66,7 +69,8 @@ class ShardTransfer:
         """Copy the blobs that the shards name now. Returns those that the target can take whole."""
         await self._expect(epochs)
         expected = [shard for shard in epochs if shard in self._importing]
-        await self._copy_blobs(await self._read(expected), bytes_per_s)
+        await self._copy_blobs(items := await self._read(expected), bytes_per_s)
+        self.damaged = [key for key, value in items if is_set_aside(value)]
         return [shard for shard in expected if shard not in self.unreadable]
 
     async def finish(self, shards: Collection[int]) -> None:

@@ -12,6 +12,7 @@ from stoker.frames.client import Frames
 from stoker.frames.messages import FramesUnavailable
 from stoker.host.storage.records import log_key
 from stoker.host.storage.sources import ShardSources
+from stoker.ledger.checksums import read_past_damage
 from stoker.ledger.frame_keys import (
     FRAME_KEYS,
     SOURCES,
@@ -106,7 +107,9 @@ async def read_whole(ledger: Ledger, ranges: Sequence[Range]) -> Items:
     The sources come first, since the pieces of a sealed shard may be copied to keys meanwhile."""
     first = [span for span in ranges if span.start.startswith(SOURCES)]
     items = list(chain.from_iterable(await ledger.read(first)))
-    items += chain.from_iterable(await ledger.read([it for it in ranges if it not in first]))
+    items += chain.from_iterable(
+        await read_past_damage(ledger, [it for it in ranges if it not in first])
+    )
     sources = sources_in(items)
     rest, keys = set_apart(items, sources)
     logs = await whole_logs(ledger.frames, keys, sources, await read_tips(ledger, sources))
