@@ -5,6 +5,9 @@
 It plays `production-mixed`, with users who think for only 15 s. So nearly every session of 2 MB is
 at work, and the run need not first build the four in five that would be at rest. The default takes
 five minutes and about 12 cores. Other options go to `stoker bench`.
+
+`deploy` replaces the nodes of instances in place, and `restart` stops them first. In `tenth`, that
+share of the hosts, model servers and sandboxes goes silent.
 """
 
 import argparse
@@ -14,12 +17,14 @@ import sys
 from pathlib import Path
 
 FAULTS = {
-    "kill": ('do="kill", target="host"', 3),
-    "pause": ('do="pause", target="host"', 3),
-    "drain": ('do="drain", target="host"', 10),
-    "deploy": ('do="deploy", in_place=true', 10),
-    "restart": ('do="deploy"', 10),
+    "kill": (['do="kill", target="host"'], 3),
+    "pause": (['do="pause", target="host"'], 3),
+    "drain": (['do="drain", target="host"'], 10),
+    "deploy": (['do="deploy", in_place=true'], 10),
+    "restart": (['do="deploy"'], 10),
+    "tenth": ([f'do="pause", target="{it}", count=0.1' for it in ("host", "model", "sandbox")], 30),
 }
+"""What strikes at once, and for how long. A deploy lasts until every node is ready again."""
 WARMUP_S, GAP_S = 50, 33
 SESSIONS_A_SERVER = 8
 """Their histories take about a minute to make. `production-mixed` has 400 servers."""
@@ -27,8 +32,8 @@ SESSIONS_A_SERVER = 8
 
 def settings(options):
     scale, faults, at_s = options.sessions / SESSIONS_A_SERVER / 400, [], WARMUP_S + 5
-    for keys, for_s in map(FAULTS.get, options.faults):
-        faults.append(f"{{at_s={at_s}, for_s={for_s}, {keys}}}")
+    for together, for_s in map(FAULTS.get, options.faults):
+        faults += (f"{{at_s={at_s}, for_s={for_s}, {keys}}}" for keys in together)
         at_s += for_s + GAP_S
     keys = {
         "run.warmup_s": WARMUP_S,
@@ -44,13 +49,14 @@ def settings(options):
 
 
 def show(names, report):
-    for name, fault in zip(names, report["faults"], strict=False):
+    each_fault = [name for name in names for _ in FAULTS[name][0]]
+    for name, fault in dict(zip(each_fault, report["faults"], strict=False)).items():
         short, recovered_s = fault["short_steps"]["p99"], fault["recovered_s"]
         print(f"{name}: short steps {short}, back after {recovered_s} s, {fault['agent_wait_s']}")
     events = report["events"].items()
     print({key: count for key, count in events if key.startswith(("copies", "entries", "takeov"))})
     print({key: report[key] for key in ("steps_per_s", "repeated_runs", "overhead_ms")})
-    print(json.dumps(report["cost"], separators=(",", ":"))[:500])
+    print("hosts", report["cost"]["by_role"]["host"], "of", report["cost"]["cores"], "cores")
     print("violations", {kind: count for kind, count in report["violations"].items() if count})
     print(*(line[:150] for line in (*report["invalid"], *report["errors"][:2])), sep="\n")
 
