@@ -5,7 +5,7 @@ been read, since a shard does not compact or delete until then. See journal/rows
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from stoker.host.core.events import ShardRead
 from stoker.host.runtime import Runtime
-from stoker.host.shards.contents import RECORD_BYTES, Contents
+from stoker.host.shards.contents import Contents
 from stoker.host.shards.heads import read_heads
 from stoker.host.shards.reading import read_shards
 from stoker.host.shards.recovery import RETRY_S, Recovery, Replayer
@@ -26,7 +26,7 @@ from stoker.protocol.sharding import id_in, own_key
 
 T = TypeVar("T")
 
-ROWS_A_READ, ROWS_A_SLICE = 4000, 250
+ROWS_A_READ, ROWS_A_SLICE = 4000, 100
 READS_AT_ONCE = 2
 HEAD_START_S, HEAD_START_LOOK_S = 0.5, 0.005
 """The rest of the rows wait at most this long for the sessions that something waits for."""
@@ -102,7 +102,7 @@ class RowReader:
                 part, taken = taken[:count], taken[count:]
                 async with self._room:
                     found = await while_owned(part, self._read_all)
-                    await self._replayer.at_once_or_in_slices(self._add_all(part, found, on_found))
+                    await self._add_all(part, found, on_found)
                 count = max(ROWS_A_READ * len(part) // (sum(map(len, found.values())) + 1), 1)
                 for each in part:  # in one turn of the loop, which then counts the tenants' space
                     self._add(each, [], None, on_found)
@@ -115,17 +115,21 @@ class RowReader:
         await _confirm(taken)
         return {shard: rows for shard, (rows,) in found.items()}
 
-    def _add_all(
+    async def _add_all(
         self,
         taken: list[Recovery],
         found: dict[int, Items],
         on_found: Callable[[Recovery, Collection[str]], None],
-    ) -> Iterator[int]:
+    ) -> None:
+        """A live session's step takes a dozen turns of the loop, so each has only a few rows."""
+        count = 0
         for each in taken:
             rows = found.get(each.shard.number, [])
             for at in range(0, len(rows), ROWS_A_SLICE):
                 self._add(each, part := rows[at : at + ROWS_A_SLICE], (), on_found)
-                yield RECORD_BYTES * len(part)
+                if (count := count + len(part)) >= ROWS_A_SLICE:
+                    count = 0
+                    await asyncio.sleep(0)
 
     async def _look_up_wanted(
         self, taken: list[Recovery], on_found: Callable[[Recovery, Collection[str]], None]
