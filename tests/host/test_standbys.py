@@ -2,10 +2,12 @@
 
 import asyncio
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
 
 from stoker.host.standby import feeder
+from stoker.protocol.gauge import Gauge
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
 from tests.host.test_stopping import took_s
@@ -136,3 +138,38 @@ async def test_a_rolling_restart_replays_nothing_while_an_agent_waits(c, seed):
         await reach(lambda: name in c.hosts and len(c.hosts[name].shards) == 4)  # noqa: B023
     assert c.counters()["copies_used"] and not c.counters()["entries_replayed"]
     await finish(c, sessions, size=100)
+
+
+@pytest.mark.parametrize("lag_s", [0.0, 0.05])
+@simulated(slots=200)
+async def test_a_busy_standby_takes_copies_unless_it_is_late_too(c, lag_s):
+    budget = c.hosts["host-1"]._rt.budget
+    budget.lag_s = lambda: lag_s
+    with patch.object(Gauge, "load", 0.8):
+        await open_crews(c, ids_on(c, "host-0", 3))
+        await asyncio.sleep(20)
+    assert c.counters()["copies_made"] == (0 if lag_s else 3)
+
+
+@simulated(slots=400, shards=128)
+async def test_a_drain_gives_an_heir_only_a_few_sessions_in_a_round(c):
+    shards = {shard_of(id, 128): id for id in ids_on(c, "host-0", 200)}
+    await open_crews(c, [*shards.values()][:30])
+    await asyncio.sleep(20)
+    rounds, heir = [], c.hosts["host-1"]._owned_shards
+    acquire = heir.acquire
+    heir.acquire = lambda heads: (rounds.append(set(heads)), acquire(heads))
+    await c.hosts["host-0"].drain()
+    await reach(lambda: c.counters()["copies_used"] == 30)
+    assert max(len(each & set([*shards][:30])) for each in rounds) <= 8
+
+
+@simulated(slots=200, hosts=3, shards=24)
+async def test_a_host_that_asks_for_fewer_shards_hands_them_over_with_copies(c):
+    ids = ids_on(c, "host-0", 12)
+    sessions = await open_crews(c, ids)
+    await asyncio.sleep(20)
+    c.hosts["host-0"]._peers._weight._become(1)
+    await reach(lambda: len(c.hosts["host-0"].shards) == 1)
+    await finish(c, sessions)
+    assert c.counters()["copies_used"] >= 9 and not c.counters()["copies_lacking"]

@@ -61,7 +61,7 @@ class Switchboard:
         self._incarnation = incarnation
         self._scheduler_for = scheduler_for
         self.counters = counters
-        self._published: Publish | None = None
+        self.published: Publish | None = None
         self._loads: dict[str, Load] = {}
         self._listeners: dict[str, None] = {}
         """Hosts and global controllers, by address."""
@@ -83,8 +83,8 @@ class Switchboard:
         controller = self.controllers[instance.name] = Controller(
             instance, scheduler, self._token, self.owners, self.outbox, self.counters
         )
-        if self._published is not None:
-            controller.on_directive(self._published.directive, now)
+        if self.published is not None:
+            controller.on_directive(self.published.directive, now)
         return controller
 
     def remove(self, name: str, now: float) -> None:
@@ -170,8 +170,8 @@ class Switchboard:
         self.outbox.append(SendMessage(sender, Holding(sync.round, keys, sync.takeover, queued)))
 
     def _on_publish(self, publish: Publish, now: float) -> None:
-        if supersedes(publish, self._published):
-            self._published = publish
+        if supersedes(publish, self.published):
+            self.published = publish
             for controller in self.controllers.values():
                 controller.on_directive(publish.directive, now)
 

@@ -159,6 +159,12 @@ class BaseScheduler:
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         return ()
 
+    def bequeath(self, now: float) -> bytes:
+        return b""
+
+    def inherit(self, knowledge: bytes, now: float) -> None:
+        pass
+
     def accepts(self, job: Job, now: float) -> bool:
         return self.running + len(self.queue) < self.instance.slots
 

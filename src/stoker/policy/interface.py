@@ -252,6 +252,11 @@ class Scheduler(Protocol):
         can be interrupted, it is then `finished` with no result, and enqueued again."""
 
     def accepts(self, job: Job, now: float) -> bool: ...
+    def bequeath(self, now: float) -> bytes:
+        """What it has learnt, for the process that replaces its node in place."""
+
+    def inherit(self, knowledge: bytes, now: float) -> None:
+        """Called before any job, in such a process. The last one may have had another policy."""
 
 
 class Planner(Protocol):

@@ -9,7 +9,7 @@ from msgspec import Struct
 from stoker.protocol.bindings import Binding
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Saved
-from stoker.protocol.steps import Run, Wire
+from stoker.protocol.steps import Publish, Run, Wire
 
 StepName = tuple[str, str]
 """An instance, and the key of a step there."""
@@ -66,6 +66,9 @@ class Handover(Wire):
     steps: list[StepName]
     running: dict[str, int]
     estate: Estate
+    knowledge: dict[str, bytes]
+    """From each instance's scheduler."""
+    published: Publish | None
 
 
 class Yielded(Struct, array_like=True):

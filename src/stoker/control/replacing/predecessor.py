@@ -85,6 +85,7 @@ class Predecessor:
         board: Switchboard,
         tell: Callable[[Succession], None],
         serve: Callable[[str, Message], None],
+        now: float,
     ) -> None:
         """`tell` reaches the old process, and `serve` handles a message in this one."""
         self._board, self.tell, self._serve = board, tell, serve
@@ -97,7 +98,11 @@ class Predecessor:
         for shard, (epoch, address) in handover.owners.items():
             board.owners.admits(shard, epoch, address)
         board.owners.synced_s |= handover.synced_s
+        if handover.published:
+            board.on_message("", handover.published, now)
         for name, controller in board.controllers.items():
+            if knowledge := handover.knowledge.get(name):
+                controller.scheduler.inherit(knowledge, now)
             shared = SharedSlots(controller.scheduler, controller.instance.slots)
             self._shared[name], shared.theirs = shared, self.running.get(name, 0)
             controller.scheduler = cast(Scheduler, shared)

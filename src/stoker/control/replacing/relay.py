@@ -81,7 +81,9 @@ class Relay:
             raise ConfigError(f"the node's running process could not be replaced: {why}")
         if self._sandboxes:
             self._sandboxes.inherit(answer.estate)
-        self.predecessor = Predecessor(answer, self._node.board, line.send, self._serve)
+        self.predecessor = Predecessor(
+            answer, self._node.board, line.send, self._serve, self._now()
+        )
 
     async def follow(self, line: Line) -> None:
         """Serve as the predecessor's link to the other nodes, until it has ended."""
@@ -142,7 +144,9 @@ class Relay:
     def hand_over(self, line: Line) -> Callable[[str, Message], None]:
         """Returns the receiver of what still comes on this process's connections."""
         node = self._node
-        self.successor = Successor(node.board, self._sandboxes, line.send, lambda: self.predecessor)
+        self.successor = Successor(
+            node.board, self._sandboxes, line.send, lambda: self.predecessor, self._now()
+        )
         node.send = self.successor.send
         line.listen(self._from_successor)
         return self._on_arrival

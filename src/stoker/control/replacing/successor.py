@@ -38,6 +38,7 @@ class Successor:
         sandboxes: NodeSandboxes | None,
         tell: Callable[[Succession], None],
         earlier: Callable[[], Predecessor | None],
+        now: float,
     ) -> None:
         """Tells of the handover. `earlier` is this process's own predecessor, while that lasts."""
         self._board, self._sandboxes, self.tell, self._earlier = board, sandboxes, tell, earlier
@@ -46,7 +47,9 @@ class Successor:
         self._objects = {name for session in estate.sessions for name in session.objects}
         owners = board.owners
         known = {shard: (owners.epochs[shard], to) for shard, to in owners.addresses.items() if to}
-        tell(Handover(known, owners.synced_s, [*self._steps], running, estate))
+        knowledge = {name: it.scheduler.bequeath(now) for name, it in board.controllers.items()}
+        steps = [*self._steps]
+        tell(Handover(known, owners.synced_s, steps, running, estate, knowledge, board.published))
 
     @property
     def is_owed_nothing(self) -> bool:

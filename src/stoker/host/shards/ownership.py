@@ -26,6 +26,9 @@ logger = logging.getLogger(__name__)
 SESSIONS_AN_HEIR = 16
 """A working session waits while its next owner reads its log. So a host that still serves hands its
 shards over in rounds, with about this many for each host that takes some, or with one shard."""
+SESSIONS_OF_AN_OFFER, ROUNDS_MAX = 8, 24
+"""An heir that has copies takes a round in 0.1 s, and 7 ms more for each session. So it gets only
+this many, unless the handover would then take more than so many rounds."""
 ROUNDS_OFFERED = 3
 """An heir makes the copies for these first, since that work would slow a takeover beside it."""
 BALANCE_GAP_S = 1.0
@@ -98,6 +101,8 @@ class Ownership:
         """When a shard last left the cell."""
         self._in_rounds = False
         """It has kept shards back for a later round."""
+        self._most_working = 0
+        """How many working sessions it had to hand over, as these rounds began."""
         self._offers: dict[int, offers.Offer] = {}
         self._poked = asyncio.Event()
         self._now = asyncio.get_running_loop().time
@@ -258,14 +263,22 @@ class Ownership:
         if heirs and not self._offers:
             self._offer(shards, ROUNDS_OFFERED * sessions_allowed, heirs)
         unready = {it.heir for n, it in self._offers.items() if not self._is_ready(n, it, wait_s)}
+        working = {shard: self._holder.working_sessions(shard) for shard in shards}
+        self._most_working = max(self._most_working * self._in_rounds, sum(working.values()))
+        takers = max(sum(count > 0 for count in heirs.values()), 1)
+        most = max(SESSIONS_OF_AN_OFFER, self._most_working / takers / ROUNDS_MAX)
+        given = Counter[str]()
         for shard in reversed(shards):
-            if sessions := self._holder.working_sessions(shard):
+            if sessions := working[shard]:
                 offer = self._offers.get(shard)
-                must_wait = offer.heir in unready if offer else bool(self._offers)
+                must_wait = bool(self._offers)
+                if offer is not None:
+                    must_wait = offer.heir in unready or given[offer.heir] >= most
                 if sessions_allowed <= 0 or (heirs and must_wait):
                     self._in_rounds = True
                     continue
                 sessions_allowed -= sessions
+                given[offer.heir if offer else ""] += sessions
                 self._round_s = self._now()
             self._holder.give_up(shard)
 

@@ -18,7 +18,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.shard import Shard
-from stoker.host.storage.records import ROOT, Head, Record, head_key
+from stoker.host.storage.records import ROOT, Head, Record, Spilled, head_key
 from stoker.host.storage.stored import Stored
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
@@ -130,10 +130,28 @@ class Replayer:
         found = {id: self.find_copy(shard, id, backlog.sessions[id]) for id in ids if shard.owned}
         warm = {id: it for id, it in found.items() if it}
         self._warm.setdefault(shard, {}).update(warm)
-        self._warm_queue.add(shard, backlog, warm)
+        large = [id for id, it in warm.items() if Spilled in map(type, it.records)]
+        for id in large:
+            self._tasks.create_task(self._fetch_large(shard, id, warm[id].records))
+        self._warm_queue.add(shard, backlog, (id for id in warm if id not in large))
         self._queue.add(shard, backlog, (id for id in found if id not in warm))
         self._stirred.set()
         self._on_resumed(shard)
+
+    async def _fetch_large(self, shard: Shard, id: str, records: list[Record]) -> None:
+        """Read those of a copy's last records that are in blobs. If that fails, a replay meets the
+        same trouble, and knows what to do about it."""
+        queue = self._warm_queue
+        try:
+            for place, record in enumerate(records):
+                if type(record) is Spilled:
+                    (records[place],) = await shard.reader.records_in(record.blobs)
+        except Exception:
+            self._warm.get(shard, {}).pop(id, None)
+            queue = self._queue
+        if shard.owned:
+            queue.add(shard, shard.backlog, [id])
+            self._stirred.set()
 
     def forget(self, shard: Shard) -> None:
         """Its backlog is empty, or it has been abandoned."""

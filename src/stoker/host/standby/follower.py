@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 
+from stoker.host.budget.budget import LAG_S_MIN
 from stoker.host.cluster.peers import Peers
 from stoker.host.core import copies
 from stoker.host.core.events import CopyEnded, CopyGrew
@@ -19,21 +20,20 @@ from stoker.host.shards.takeover import Takeovers
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Incoming, Update, segments_of
 from stoker.host.storage import packing, slicing
-from stoker.host.storage.records import Opened, Spilled, outline
+from stoker.host.storage.records import Opened, outline
 from stoker.host.storage.stored import Stored
 from stoker.protocol.standby import FORGOTTEN, Copied, Copying
 
 BUILDS_AT_ONCE = 3
-"""For shards that are about to be handed over. Other copies are built one at a time."""
+"""A build mostly waits for a worker. Those of shards that are about to be handed over go first."""
 HURRIED_YIELD_S, YIELD_S = 1.0, 20.0
 """For how long each kind gives way to a takeover."""
 BUILD_LOOK_S = 0.005
-REST_S_MAX = 0.5
-"""After a copy that can wait, it rests for as long as that took, for its own sessions' sake."""
 FORSAKEN_S = 10.0
 """Copies outlast their owner's silence by this long, if no other host has taken their shard."""
 NEW_COPIES_LOAD_MAX, COPIES_LOAD_MAX = 0.6, 0.85
-"""Its own sessions come first."""
+"""Its own sessions come first. But a busy loop does more by making larger batches, so these count
+only while its timers are late too."""
 OFFER_KEPT_S = 2.0
 """An offer ends just before the takeover."""
 ENDS_AT_ONCE, END_GAP_S = 4, 0.001
@@ -85,10 +85,9 @@ def records_to_add(copy: _Copy, through: int, found: Stored) -> int | None:
     through = max(through, copy.begun.seq)
     if not (is_same and _joins_the_log(copy, through, found)):
         return None
-    lacking = found.tail[bisect_right(found.seqs, through) :]
-    if segments_of(row) != copy.begun.segments or Spilled in map(type, lacking):
+    if segments_of(row) != copy.begun.segments:
         return None
-    return len(lacking)
+    return len(found.tail) - bisect_right(found.seqs, through)
 
 
 def _joins_the_log(copy: _Copy, through: int, found: Stored) -> bool:
@@ -167,7 +166,10 @@ class Follower:
         budget = self._rt.budget
         if owner.hurried:
             return not budget.is_spent
-        return budget.has_room_for(0) and budget.gauge.load < NEW_COPIES_LOAD_MAX
+        return budget.has_room_for(0) and not self._is_loaded(NEW_COPIES_LOAD_MAX)
+
+    def _is_loaded(self, load_max: float) -> bool:
+        return self._rt.budget.gauge.load > load_max and self._rt.budget.lag_s() >= LAG_S_MIN
 
     def _apply(self, owner: _Owner, update: Update) -> None:
         for number in update.unfollowed:
@@ -253,26 +255,25 @@ class Follower:
 
     def _take_unbuilt(self) -> tuple[_Owner, _Copy] | None:
         self._unbuilt = [(owner, copy) for owner, copy in self._unbuilt if not copy.is_ended]
-        if not self._unbuilt or self._takeovers.is_busy_within(HURRIED_YIELD_S):
+        if not self._unbuilt or self._building >= BUILDS_AT_ONCE:
+            return None
+        if self._takeovers.is_busy_within(HURRIED_YIELD_S):
             return None
         for place, (owner, copy) in enumerate(self._unbuilt):
-            if copy.begun.shard in owner.hurried and self._building < BUILDS_AT_ONCE:
+            if copy.begun.shard in owner.hurried:
                 return self._unbuilt.pop(place)
         is_hurried = any(owner.hurried for owner in self._owners.values())
-        if self._building or is_hurried or self._takeovers.is_busy_within(YIELD_S):
+        if is_hurried or self._takeovers.is_busy_within(YIELD_S):
             return None
         return self._unbuilt.pop(0)
 
     async def _build(self, owner: _Owner, copy: _Copy) -> None:
-        began_s = self._rt.now()
         await self._takeovers.replayer.in_slices(self._unpack(copy))
         while not copy.is_ended and copy.session and copies.is_behind(copy.session):  # noqa: ASYNC110
             await asyncio.sleep(BUILD_LOOK_S)
         if not copy.is_ended:
             del owner.building[copy.begun.serial]
             self._answer(owner)
-        if copy.begun.shard not in owner.hurried:
-            await asyncio.sleep(min(self._rt.now() - began_s, REST_S_MAX))
         self._building -= 1
         self._stirred.set()
 
@@ -295,7 +296,7 @@ class Follower:
                     self._unfollow(number)
             elif self._ownership.has_gone_elsewhere(number, followed.through):
                 self._unfollow(number)
-        is_short = rt.budget.is_pressed or rt.budget.gauge.load > COPIES_LOAD_MAX
+        is_short = rt.budget.is_pressed or self._is_loaded(COPIES_LOAD_MAX)
         is_pressed = is_short and not self._takeovers.busy
         for owner in [*self._owners.values()]:
             is_forsaken = rt.now() > owner.heard_s + FORSAKEN_S

@@ -10,6 +10,7 @@ from math import inf
 from msgspec.structs import replace
 
 from stoker.policy.base import BaseScheduler
+from stoker.policy.default import bequest
 from stoker.policy.default.estimates import Mean, Rate
 from stoker.policy.default.fit import SETTLED, Engine, Sent
 from stoker.policy.default.moves import better_peer, is_crowded
@@ -303,6 +304,13 @@ class ModelScheduler(BaseScheduler):
 
     def accepts(self, job: Job, now: float) -> bool:
         return self._slots.has_room(job) and not self._cold
+
+    def bequeath(self, now: float) -> bytes:
+        return bequest.pack(self._cache.held(), now)
+
+    def inherit(self, knowledge: bytes, now: float) -> None:
+        for context in bequest.unpack(knowledge):
+            self._cache.adopt(context, now)
 
     def check_invariants(self) -> None:
         self._cache.check_invariants()

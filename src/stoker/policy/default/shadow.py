@@ -314,6 +314,19 @@ class ShadowCache:
                 if excess_k <= 0:
                     break
 
+    def held(self) -> list[Context]:
+        return [context for context in self._chats.values() if context.held_k]
+
+    def adopt(self, context: Context, now: float) -> None:
+        """Add one that the node's last process had `held`."""
+        heads = tuple(self._heads.setdefault(head.digest, head) for head in context.heads)
+        self._used_k += context.held_k - sum(head.k for head in heads if head.holders)
+        for head in heads:
+            head.holders += 1
+        context.heads, self._chats[context.chat] = heads, context
+        self._rank(context, now)
+        self._touch(context, context.used_s)
+
     def check_invariants(self) -> None:
         assert all(context.held_k for context in (*self._idle, *self._doomed))
         assert all(head.holders > 0 for head in self._heads.values())
