@@ -71,6 +71,20 @@ async def test_a_deletion_that_a_member_missed_is_listed_again_and_not_copied_ba
 
 
 @simulated
+async def test_the_deletions_that_a_restart_takes_back_are_made_again():
+    store, blobs = await stored(rig := Rig(), 100, 200, 300)
+    early, late, kept = blobs
+    await store.delete([early])
+    await asyncio.sleep(KEEP_S - 10)
+    with rig.members[0].stopped():
+        await asyncio.sleep(40)
+    assert len(rig.members[0].store) == 3
+    await store.delete([late])
+    await asyncio.sleep(30)
+    assert [member.store.names() for member in rig.members] == [[kept]] * 3
+
+
+@simulated
 async def test_a_deletion_that_was_prepared_before_a_restart_is_refused():
     _, blobs = await stored(rig := Rig(), 100)
     state = (await (member := rig.members[0]).server.answer(DescribeBlobs())).state

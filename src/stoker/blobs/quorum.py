@@ -169,12 +169,16 @@ class QuorumBlobs:
     ) -> BlobAnswer:
         state = (await ask(member, DescribeBlobs())).state
         assert state is not None
+        (missed := self._missed[member.name]).on_heard(state.incarnation)
         await self._settle(member.name, patient)
         request = Delete(names, state.incarnation)
         if check is not None:
             await check()
             request.writes = state.writes
-        return await ask(member, request)
+        answer = await ask(member, request)
+        if check is None:
+            missed.on_deleted(names)
+        return answer
 
     async def pin(self) -> None:
         await self._from_majority(partial(ask, request=Pin()))

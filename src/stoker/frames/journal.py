@@ -22,7 +22,7 @@ from stoker.frames import codec
 from stoker.frames.codec import Label, ShardPiece
 from stoker.frames.index import Index, Place
 from stoker.frames.needs import Needs
-from stoker.frames.runs import Runs
+from stoker.frames.runs import ENDLESS, Runs
 from stoker.frames.segments import Segments
 from stoker.limits import MIB
 
@@ -65,6 +65,8 @@ class Journal:
         self._segments: dict[int, _Segment] = {}
         self._earlier = files.numbers()
         self._newest = max(self._earlier, default=0)
+        self._highest: dict[str, int] = {}
+        """By log, while it loads: the last frame that it has found."""
         self._dropped: list[int] = []
         self._is_writing = False
         self._queued: list[tuple[Label, bytes]] = []
@@ -127,8 +129,9 @@ class Journal:
 
     # Reading
 
-    async def load(self) -> None:
-        for number in self._earlier:
+    async def load(self, give_way: Callable[[], Awaitable[None]] | None = None) -> None:
+        """Newest first, since after a long absence nobody needs the older files."""
+        for number in reversed(self._earlier):
             try:
                 data = await self._offload(partial(self._read_synced, number))
             except OSError as error:
@@ -137,7 +140,17 @@ class Journal:
             self._segments[number] = _Segment(size=len(data))
             for offset, size, label in codec.frames_in(data):
                 self.index.add(label, number, offset, size)
+                self._highest[label.log] = max(self._highest.get(label.log, 0), label.number)
+            if give_way:
+                await give_way()
+        self._highest.clear()
         self.loaded.set()
+
+    def unread(self, log: str) -> Runs:
+        """The frames that are likely to be in the files that it has yet to load."""
+        if not (self._highest or self.loaded.is_set()):
+            return [(1, ENDLESS)]
+        return [(1, self._highest[log])] if log in self._highest else []
 
     def _read_synced(self, number: int) -> bytes:
         """A server that was killed may have left its last frames only in memory."""

@@ -27,6 +27,8 @@ _ARRIVAL_S = 0.1
 """What another member has only just been sent is probably on its way here too."""
 _LISTING_S = 2.0
 _FRAMES_A_COPY = 200
+_UNLOADED_S_MAX = 15.0
+"""Until it has loaded its files, it lists no frames for the others and drops none."""
 _REST_SHARE = 0.25
 """Of the time that a copy took. So a peer that is busy with live work is asked less."""
 
@@ -39,13 +41,15 @@ class Repair:
         self._journal = journal
         self._peers = peers
         self._clock = asyncio.get_running_loop().time
-        self._settled_s = self._clock() + 1.1 * CONFIRM_S
+        self._began_s = self._clock()
+        self._settled_s = self._began_s + 1.1 * CONFIRM_S
         """By then each frame that an earlier disk confirmed has its majority, or never will."""
         self._needs = needs
         self._uncopied = [peer.name for peer in peers]
         self._asked: dict[str, Runs] = {}
         """By log: the frames that are on their way from some peer."""
         self._lacks: dict[str, int] = {}
+        self._lacks_unread = False
 
     @property
     def awaited(self) -> list[str]:
@@ -53,10 +57,16 @@ class Repair:
         return list(self._uncopied) if 2 * len(self._uncopied) >= len(self._peers) else []
 
     async def run(self) -> None:
-        await self._journal.loaded.wait()
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._journal.load(self._await_use_of_files))
             for peer in self._peers:
                 tasks.create_task(self._follow(peer))
+
+    async def _await_use_of_files(self) -> None:
+        """Files that hold nothing that it lacks would only take the disk from its copying."""
+        until_s = self._began_s + _UNLOADED_S_MAX
+        while self.lacking and not self._lacks_unread and self._clock() < until_s:  # noqa: ASYNC110
+            await asyncio.sleep(_ARRIVAL_S)
 
     async def _follow(self, peer: FrameServerLink) -> None:
         while True:
@@ -76,8 +86,13 @@ class Repair:
             await asyncio.sleep(pause_s)
             self._note(peer, sum(runs.count(self._wanted(log, listed[log])) for log in wanted))
             pause_s = _ARRIVAL_S
+            unread = self._journal.unread
+            self._lacks_unread = any(
+                runs.intersection(self._wanted(log, listed[log]), unread(log)) for log in wanted
+            )
             for log in wanted:
-                unasked = runs.without(self._wanted(log, listed[log]), self._asked.get(log, []))
+                coming = runs.union([*self._asked.get(log, ()), *unread(log)])
+                unasked = runs.without(self._wanted(log, listed[log]), coming)
                 if batch := runs.of_numbers(islice(runs.newest_first(unasked), _FRAMES_A_COPY)):
                     pause_s = 0.0
                     if not await self._copy(peer, log, batch):

@@ -85,7 +85,7 @@ class FrameServer:
     async def run(self) -> None:
         journal = self.journal
         async with asyncio.TaskGroup() as tasks:
-            for job in (journal.keep_writing, journal.load, self._repair.run, self._keep_trimming):
+            for job in (journal.keep_writing, self._repair.run, self._keep_trimming):
                 tasks.create_task(job())
             tasks.create_task(self._keep_watching_lag())
 
