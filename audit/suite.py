@@ -86,6 +86,12 @@ JOBS = [
         "probe blobs_on_every_disk --without blob-catch-up",
         ("no blob is lost",),
     ),
+    _probes("paused_writers"),
+    Job(
+        "without-log-closing",
+        "probe paused_writers --without log-closing",
+        ("a deposed host commits nothing", "every session keeps its events, and carries on"),
+    ),
     _without("lease", "ambushes", "one_holder", seconds=75),
     _without("every-promise", "ambushes", "one_holder", seconds=75),
     _without("fence", "deposed", "one_value", "same_events", "right_ending", "idempotent_chats"),

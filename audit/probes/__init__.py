@@ -14,6 +14,7 @@ from audit.probes import (
     door,
     drafts,
     files,
+    frames,
     frameworks,
     guards,
     large,
@@ -36,6 +37,7 @@ from audit.runs import BOOT_S, beside, open_wire
 
 _MODULES = (
     ledger,
+    frames,
     blobs,
     space,
     guards,

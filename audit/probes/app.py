@@ -233,6 +233,15 @@ async def sleeper(label: str, seconds: float) -> Any:
 
 
 @app.agent
+async def metronome(label: str) -> None:
+    """Each beat's time is a committed value, so every host that runs it must note the same."""
+    for beat in range(10_000):
+        await asyncio.sleep(0.7)
+        note("made", value=f"{label} {beat} {stoker.now()}", fail=False)
+        stoker.emit([beat, stoker.now()])
+
+
+@app.agent
 async def waiter(how: str) -> None:
     """Waits for a message, and for something else that takes a year."""
     others = {
