@@ -136,6 +136,24 @@ async def test_frames_stay_while_a_span_or_a_pin_needs_them_and_then_leave(cell)
 
 
 @simulated
+async def test_a_member_that_was_away_copies_before_it_has_read_its_old_files(cell):
+    member = cell.members[0]
+    for number in range(1, 31):  # Each is in a file of its own.
+        await cell.write(number, number)
+        await asyncio.sleep(11)
+    with member.stopped():
+        await cell.write(31, 40)
+        cell.name(Span(LOG, 30, 40))
+        await asyncio.sleep(4)
+        member.slow_s = 0.5
+    await asyncio.sleep(4)
+    assert not cell.ledger.frames.servers[member].journal.loaded.is_set()
+    assert not runs.without([(30, 40)], cell.held()[0])
+    await asyncio.sleep(60)
+    assert cell.held()[0] == [(30, 40)]
+
+
+@simulated
 async def test_a_frame_of_another_history_is_not_confirmed(cell):
     await cell.write(1, 1)
     with pytest.raises(FramesUnavailable, match="history"):

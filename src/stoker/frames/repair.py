@@ -1,11 +1,11 @@
 """Copying the frames that other members have and this one lacks.
 
 The same rounds fill a running member's gaps and an empty member's disk. A round copies from all
-peers at once, newest frames first. Each peer has one request at a time, and a rest after it.
+peers at once, newest frames first. Each request to a peer is followed by a rest.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
 
@@ -27,6 +27,8 @@ _ARRIVAL_S = 0.1
 """What another member has only just been sent is probably on its way here too."""
 _LISTING_S = 2.0
 _FRAMES_A_COPY = 200
+_COPIES_AT_ONCE = 2
+"""From each peer, so that it reads one while this member syncs the other."""
 _UNLOADED_S_MAX = 15.0
 """Until it has loaded its files, it lists no frames for the others and drops none."""
 _REST_SHARE = 0.25
@@ -84,20 +86,31 @@ class Repair:
         pause_s = _ARRIVAL_S
         while wanted := [log for log, held in listed.items() if self._wanted(log, held)]:
             await asyncio.sleep(pause_s)
-            self._note(peer, sum(runs.count(self._wanted(log, listed[log])) for log in wanted))
-            pause_s = _ARRIVAL_S
-            unread = self._journal.unread
-            self._lacks_unread = any(
-                runs.intersection(self._wanted(log, listed[log]), unread(log)) for log in wanted
-            )
-            for log in wanted:
-                coming = runs.union([*self._asked.get(log, ()), *unread(log)])
-                unasked = runs.without(self._wanted(log, listed[log]), coming)
-                if batch := runs.of_numbers(islice(runs.newest_first(unasked), _FRAMES_A_COPY)):
-                    pause_s = 0.0
-                    if not await self._copy(peer, log, batch):
-                        listed[log].runs = runs.without(listed[log].runs, batch)
+            lacking = {log: self._wanted(log, listed[log]) for log in wanted}
+            self._note(peer, sum(map(runs.count, lacking.values())))
+            unread, turns = self._journal.unread, iter(wanted)
+            self._lacks_unread = any(runs.intersection(lacking[it], unread(it)) for it in wanted)
+            lanes = (self._copy_some(peer, listed, turns) for _ in range(_COPIES_AT_ONCE))
+            outcomes = await asyncio.gather(*lanes, return_exceptions=True)
+            for outcome in outcomes:
+                if isinstance(outcome, BaseException):
+                    raise outcome
+            pause_s = 0.0 if any(outcomes) else _ARRIVAL_S
         self._note(peer, 0)
+
+    async def _copy_some(
+        self, peer: FrameServerLink, listed: dict[str, HeldFrames], logs: Iterator[str]
+    ) -> bool:
+        """One batch of each log. Returns whether there was any to ask for."""
+        has_asked = False
+        for log in logs:
+            coming = runs.union([*self._asked.get(log, ()), *self._journal.unread(log)])
+            unasked = runs.without(self._wanted(log, listed[log]), coming)
+            if batch := runs.of_numbers(islice(runs.newest_first(unasked), _FRAMES_A_COPY)):
+                has_asked = True
+                if not await self._copy(peer, log, batch):
+                    listed[log].runs = runs.without(listed[log].runs, batch)
+        return has_asked
 
     def _wanted(self, log: str, held: HeldFrames) -> Runs:
         lacking = runs.without(held.runs, self._journal.index.runs_of(log))
