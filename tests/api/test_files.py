@@ -12,7 +12,7 @@ from playwright.async_api import expect
 
 import stoker
 from stoker.blobs.memory import MemoryBlobs
-from stoker.blobs.names import layer_prefix
+from stoker.blobs.names import layer_prefix, name_blob
 from stoker.cli.main import main
 from stoker.protocol.files import READ_PART_BYTES, UPLOAD_PART_BYTES
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
@@ -124,8 +124,9 @@ async def test_listings_and_reads_agree_with_the_disk(tmp_path, monkeypatch, see
 
 async def test_a_manifest_larger_than_the_cache_is_decoded_once(monkeypatch):
     blobs, item = MemoryBlobs(), Item(0o100644, 0, 2, digest := bytes(DIGEST_BYTES))
-    manifest = Manifest([], {b"files/a": item}, {digest: Extent(0, 0, 2)}, ["pack"])
-    blobs.items |= {"0/root": compress(encode(manifest)), "0/pack": compress_pack(b"hi")}
+    name = name_blob(0, "pack", pack := compress_pack(b"hi"))
+    manifest = Manifest([], {b"files/a": item}, {digest: Extent(0, 0, 2)}, [name[2:]])
+    blobs.items |= {"0/root": compress(encode(manifest)), name: pack}
     monkeypatch.setattr(reading, "_PATH_BYTES", 2 * reading.CACHE_BYTES)
     stored = reading.StoredFiles(blobs)
     for _ in range(2):

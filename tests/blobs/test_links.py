@@ -48,9 +48,10 @@ async def a_body_lasts_until_its_last_name_is_deleted(store, erased):
     await erased()
     assert await store.get([ORIGIN, f"9/{body_of(ORIGIN)}", names[0]]) == [DATA] * 3
     assert await store.list([f"{n}/" for n in range(5)]) == names[:1]
+    assert await store.peek(ORIGIN, [(1, 4), (10_000, 99_999)]) == [DATA[1:4], DATA[10_000:]]
     await store.delete(names[:1])
     await erased()
-    assert (await store.space()).used_bytes == 0
+    assert (await store.space()).used_bytes == 0 and not await store.peek(ORIGIN, [(0, 1)])
     with pytest.raises(BlobMissing):
         await store.link(links(1))
 

@@ -178,6 +178,39 @@ async def test_a_clone_follows_no_link_that_is_put_in_its_way(new, tmp_path):
     assert describe(fork.path) == expected and not [*hidden.iterdir()]
 
 
+@pytest.mark.parametrize("seed", range(6))
+async def test_a_rewind_or_a_read_fetches_only_its_frames_unless_those_are_wrong(
+    new, monkeypatch, seed
+):
+    monkeypatch.setattr(layers, "PACK_BYTES", 50_000)
+    monkeypatch.setattr(packs, "PEEKED_BYTES_MIN", 0)
+    await (files := new()).prepare("")
+    rng, peek = Random(seed), new.blobs.peek
+    for number in range(100):
+        Path(files.path, f"{number}").write_bytes(rng.randbytes(900))  # noqa: ASYNC240
+    root, expected = await edited(files, rng, 0)
+
+    async def damaged(name, spans):
+        parts = [*map(bytearray, await peek(name, spans))]
+        if rng.random() < 0.7:
+            rng.choice(parts)[rng.randrange(rng.choice([20, min(map(len, parts))]))] ^= (
+                1 << rng.randrange(8)
+            )
+        return [*map(bytes, parts)] if rng.random() < 0.9 else []
+
+    read = count_reads(new.blobs)
+    for round in range(30):
+        data = (path := Path(files.path, f"{rng.randrange(100)}")).read_bytes()
+        path.write_bytes(b"spoiled")  # noqa: ASYNC240
+        await files.prepare(root)
+        part = await StoredFiles(new.blobs).read(0, root, path.name, 10, 10**6)
+        assert describe(files.path) == expected and part.data == data[10:]
+        if round == 5:
+            assert {*read} == {f"0/{root}"}
+            new.blobs.peek = damaged
+    assert len({*read}) > 1
+
+
 async def test_a_reader_pauses_within_a_large_manifest(new):
     first, root, _ = await filled(new)
     reading = asyncio.create_task(StoredFiles(new.blobs).stack(0, root))

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
 
+from stoker.blobs.interface import Spans
+
 _SPARE_INODES = 1000
 
 
@@ -32,6 +34,8 @@ class Files(Protocol):
         """The same for two paths only if they are one file."""
 
     def read(self, path: str) -> bytes: ...
+
+    def read_spans(self, path: str, spans: Spans) -> list[bytes]: ...
 
     def uncache(self, path: str) -> None:
         """Let the file's pages leave memory."""
@@ -89,6 +93,10 @@ class DiskFiles:
     def read(self, path: str) -> bytes:
         with open(f"{self._root}/{path}", "rb", buffering=0) as file:
             return file.readall()
+
+    def read_spans(self, path: str, spans: Spans) -> list[bytes]:
+        with open(f"{self._root}/{path}", "rb", buffering=0) as file:
+            return [os.pread(file.fileno(), end - start, start) for start, end in spans]
 
     def uncache(self, path: str) -> None:
         with open(f"{self._root}/{path}", "rb", buffering=0) as file:

@@ -8,6 +8,8 @@ from msgspec import Struct
 from stoker.errors import Unavailable
 
 Names = list[str]
+Spans = Sequence[tuple[int, int]]
+"""Each has a start and an end, in bytes."""
 Check = Callable[[], Awaitable[object]]
 
 KEEP_S = 120.0
@@ -83,6 +85,10 @@ class Blobs(Protocol):
     async def get(self, names: Sequence[str]) -> list[bytes]:
         """The bytes of each, checked against its name. A layer's blob is found under any name that
         has its body."""
+
+    async def peek(self, name: str, spans: Spans) -> Sequence[bytes]:
+        """Parts of one blob, from one copy and unchecked. None at all if that copy is absent or
+        slow. The caller checks them in its own way, and if they are wrong it uses `get`."""
 
     async def list(self, prefixes: Sequence[str]) -> Names:
         """Sorted: the blobs that start with a prefix (`SHARD/` or longer). It is for finding

@@ -14,6 +14,7 @@ from stoker.blobs.interface import (
     Check,
     MemberState,
     Names,
+    Spans,
 )
 from stoker.blobs.store import NO_ROOM, Store
 
@@ -46,6 +47,9 @@ class FolderBlobs:
             if cause := self._store.read_errors.get(name := error.args[0]):
                 raise BlobsUnavailable(f"cannot read {self._path / name}: {cause}") from None
             raise BlobMissing(f"{self._path} has no whole copy of the blob {error}") from None
+
+    async def peek(self, name: str, spans: Spans) -> Sequence[bytes]:
+        return await self._run(lambda: self._store.peek(name, spans))
 
     async def list(self, prefixes: Sequence[str]) -> Names:
         return await self._run(lambda: sorted(self._store.starting_with(prefixes)))

@@ -4,7 +4,15 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from stoker.blobs.bodies import Bodies
-from stoker.blobs.interface import BlobMissing, BlobsFull, BlobSpace, Check, MemberState, Names
+from stoker.blobs.interface import (
+    BlobMissing,
+    BlobsFull,
+    BlobSpace,
+    Check,
+    MemberState,
+    Names,
+    Spans,
+)
 from stoker.blobs.names import is_whole, shard_of_prefix
 
 
@@ -44,6 +52,10 @@ class MemoryBlobs:
             return [self.items[n] if n in self.items else self._deleted[n] for n in held]
         except KeyError as error:
             raise BlobMissing(f"there is no blob {error}") from None
+
+    async def peek(self, name: str, spans: Spans) -> Sequence[bytes]:
+        data = self.items.get(name) or self.items.get(self._bodies.twin(name))
+        return [data[start:end] for start, end in spans] if data else []
 
     async def list(self, prefixes: Sequence[str]) -> Names:
         for prefix in prefixes:

@@ -23,6 +23,13 @@ class Get(BlobMessage):
     """It is for a copy or a check, and gives way to live work."""
 
 
+class Peek(BlobMessage):
+    """The answer has `parts`, unless the member lacks the blob."""
+
+    name: str
+    spans: list[tuple[int, int]]
+
+
 class Link(BlobMessage):
     """The answer names those whose bodies the member lacks."""
 
@@ -63,7 +70,9 @@ class WhichDeleted(BlobMessage):
     names: list[str]
 
 
-Direct = PutBlob | Link | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs | WhichDeleted
+Direct = (
+    PutBlob | Link | Get | Peek | List | Delete | Pin | DescribeBlobs | CompareBlobs | WhichDeleted
+)
 
 
 class Relay(BlobMessage):
@@ -91,6 +100,7 @@ class BlobAnswer(BlobMessage, tag="Answer"):
     """For each of a comparison's `names`. A newer blob has a higher one."""
     read_errors: dict[str, str] = {}
     """By name, for the blobs whose files are there and could not be read."""
+    parts: list[bytes] = []
 
 
 class BlobServerLink(Protocol):

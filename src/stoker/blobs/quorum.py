@@ -24,6 +24,7 @@ from stoker.blobs.interface import (
     Check,
     MemberState,
     Names,
+    Spans,
 )
 from stoker.blobs.messages import (
     BlobAnswer,
@@ -33,6 +34,7 @@ from stoker.blobs.messages import (
     Get,
     Link,
     List,
+    Peek,
     Pin,
     PutBlob,
 )
@@ -103,6 +105,13 @@ class QuorumBlobs:
         found: dict[str, bytes] = {}
         await in_batches(batches(dict.fromkeys(names)), partial(self._read, found))
         return [found[name] for name in names]
+
+    async def peek(self, name: str, spans: Spans) -> Sequence[bytes]:
+        size = sum(end - start for start, end in spans)
+        with suppress(TimeoutError, Unavailable):
+            async with member_timeout(_HEDGE_S + size / _HEDGE_BYTES_PER_S):
+                return (await ask(self._members[0], Peek(name, [*spans]))).parts
+        return []
 
     async def _read(self, found: dict[str, bytes], wanted: Names) -> None:
         """The next member is asked as soon as one fails, lacks a blob or is late. Reads queue

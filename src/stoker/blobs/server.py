@@ -24,6 +24,7 @@ from stoker.blobs.messages import (
     Get,
     Link,
     List,
+    Peek,
     Pin,
     PutBlob,
     Relay,
@@ -123,6 +124,10 @@ class BlobServer:
                 found = await self._read(request.names, request.background)
                 errors = {n: why for n in request.names if (why := store.read_errors.get(n))}
                 return BlobAnswer(blobs=found, read_errors=errors)
+            case Peek():
+                return BlobAnswer(
+                    parts=await offload(partial(store.peek, request.name, request.spans))
+                )
             case Link():
                 return BlobAnswer(names=await offload(partial(store.link, request.names)))
             case List():

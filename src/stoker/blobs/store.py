@@ -15,7 +15,7 @@ from stoker.blobs.batch import FileBatches
 from stoker.blobs.bodies import Bodies
 from stoker.blobs.files import Files
 from stoker.blobs.index import Index
-from stoker.blobs.interface import BlobSpace
+from stoker.blobs.interface import BlobSpace, Spans
 from stoker.blobs.names import body_of, is_whole, parse_name, shard_of_prefix
 from stoker.system.shortages import is_shortage
 
@@ -246,6 +246,16 @@ class Store:
         whole = {name: data for name, data in read.items() if is_whole(name, data)}
         found = ((name, whole[name] if name in whole else self._read(name)) for name in names)
         return {name: data for name, data in found if data is not None}
+
+    def peek(self, name: str, spans: Spans) -> list[bytes]:
+        """Damage is left for a whole read to find."""
+        size = parse_name(name).size
+        spans = [(min(max(start, 0), size), min(max(start, end, 0), size)) for start, end in spans]
+        if sum(end - start for start, end in spans) <= size:
+            with suppress(OSError):
+                if held := name if name in self._held else self._twin(name):
+                    return self._files.read_spans(held, spans)
+        return []
 
     def _read(self, name: str) -> bytes | None:
         """Any name with its body will do. So a manifest can keep the names that it was made with,

@@ -130,6 +130,9 @@ class SimDisk:
     def read(self, path: str) -> bytes:
         return self._file(path).data
 
+    def read_spans(self, path: str, spans: Iterable[tuple[int, int]]) -> list[bytes]:
+        return [self.read(path)[start:end] for start, end in spans]
+
     def link(self, path: str, to: str) -> None:
         self._folder(to).files[to] = self._file(path)
 

@@ -3,7 +3,7 @@
 import errno
 import os
 import stat
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 
 from stoker.errors import TooLarge
@@ -11,6 +11,7 @@ from stoker.workspace import layers
 from stoker.workspace.attributes import Attributes, attributes_of, set_attributes
 from stoker.workspace.disk import FILE, Cursor, PathChanged, make_top_folder, open_in, split
 from stoker.workspace.layers import TOP, Extent, Item, Layer, Manifest, digest_of, find, place_of
+from stoker.workspace.packs import Cut
 from stoker.workspace.scanning import FileStamp, ScannedTree
 
 
@@ -139,10 +140,8 @@ class Packer:
         return pack
 
 
-Cut = Callable[[int, int], bytes | memoryview]
-"""Gives a pack's bytes from a start to an end."""
-Use = tuple[bytes, int, Extent]
-"""A file, an offset in it, and the piece that goes there."""
+Use = tuple[bytes, int, Extent, bytes]
+"""A file, an offset in it, and the place and digest of the piece that goes there."""
 
 
 class Unpacker:
@@ -196,14 +195,14 @@ class Unpacker:
             height, place = place_of(self._stack, digest)
             manifest = self._stack[height].manifest
             pack = manifest.packs[place.pack] if place.pack < len(manifest.packs) else height
-            self.uses.setdefault(pack, []).append((path, offset, place))
+            self.uses.setdefault(pack, []).append((path, offset, place, digest))
             offset += place.size
 
     def fill(self, pack: str | int, cut: Cut | None = None) -> None:
         """A plain file of one piece is finished at once, which saves opening it again."""
         inline = self._stack[pack].manifest.data if isinstance(pack, int) else b""
         with Cursor(self._top, writes=True) as cursor:
-            for path, offset, place in self.uses[pack]:
+            for path, offset, place, _ in self.uses[pack]:
                 file, item = _create(*cursor.at(path)), self._items[path]
                 try:
                     start, end = place.start, place.start + place.size

@@ -30,12 +30,12 @@ from stoker.workflow.keeping import Directory
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workspace import layers
 from stoker.workspace.bases import Bases, height_of_base
-from stoker.workspace.copying import Cut, Packer, Unpacker, differing
+from stoker.workspace.copying import Packer, Unpacker, Use, differing
 from stoker.workspace.disk import make_top_folder
 from stoker.workspace.excluding import Exclusion
 from stoker.workspace.folders import OwnedFolder
 from stoker.workspace.layers import ITEM_BYTES, TOP, Layer, compress, cost_of, find, layers_to_keep
-from stoker.workspace.packs import Pack, compress_pack
+from stoker.workspace.packs import Cut, Pack, compress_pack, fetch_pieces
 from stoker.workspace.scanning import TICK_NS, ScannedTree
 from stoker.workspace.threads import RunInThread, pipeline
 from stoker.workspace.watching import mapped_inodes, open_inodes
@@ -304,8 +304,12 @@ class DurableDirectory:
         (top,) = await read([root])
         return [*await read(top.manifest.below), top]
 
-    async def _pack(self, name: str) -> Cut:
-        return (self._bases.pack(name) or Pack(await self._blob(name))).cut
+    async def _pack(self, name: str, uses: list[Use]) -> Cut:
+        if plain := self._bases.pack(name):
+            return plain.cut
+        wanted = {digest: place for *_, place, digest in uses}
+        some = await fetch_pieces(self._blobs, f"{self._shard}/{name}", wanted, self._offload)
+        return some or Pack(await self._blob(name)).cut
 
     async def _blob(self, name: str) -> bytes:
         return (await self._get([name]))[0]
@@ -314,7 +318,7 @@ class DurableDirectory:
         turn = asyncio.Lock()
 
         async def fill(pack: str | int) -> None:
-            cut = await self._pack(pack) if isinstance(pack, str) else None
+            cut = await self._pack(pack, unpacker.uses[pack]) if isinstance(pack, str) else None
             async with turn:
                 await self._put_back(unpacker.fill, pack, cut)
 

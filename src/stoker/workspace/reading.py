@@ -20,8 +20,9 @@ from stoker.blobs.interface import Blobs
 from stoker.errors import BadRequest, NotFound
 from stoker.limits import MIB
 from stoker.protocol.files import LISTED_PATHS_MAX, FilePart, PathInfo, PathPage
-from stoker.workspace.layers import TOP, Item, Layer, find, place_of
-from stoker.workspace.packs import Pack
+from stoker.workspace.layers import TOP, Extent, Item, Layer, Manifest, find, place_of
+from stoker.workspace.packs import Pack, fetch_pieces
+from stoker.workspace.threads import on_the_spot
 
 T = TypeVar("T")
 
@@ -75,12 +76,8 @@ class StoredFiles:
             height, place = place_of(stack, digest)
             first, end = max(offset - start, 0), min(offset + length - start, place.size)
             if first < end:
-                span, manifest = (place.start + first, place.start + end), stack[height].manifest
-                if place.pack < len(manifest.packs):
-                    pack = await self._pack(shard, manifest.packs[place.pack])
-                    parts.append(pack.cut(*span))
-                else:
-                    parts.append(manifest.data[slice(*span)])
+                piece = await self._piece(shard, stack[height].manifest, digest, place, item.size)
+                parts.append(piece[first:end])
             start += place.size
         return FilePart(b"".join(parts), item.size, xxh3_128_hexdigest(item.content))
 
@@ -120,6 +117,18 @@ class StoredFiles:
             return layer, min(size, self._cache_bytes // 2)  # Or each of its packs would evict it.
 
         return await self._cached(name, load)
+
+    async def _piece(
+        self, shard: int, manifest: Manifest, digest: bytes, place: Extent, file_bytes: int
+    ) -> bytes:
+        """A file of several pieces is likely to be read on, and so has its packs fetched whole."""
+        span = place.start, place.start + place.size
+        if place.pack == len(manifest.packs):
+            return manifest.data[slice(*span)]
+        name, cut = manifest.packs[place.pack], None
+        if file_bytes == place.size and name not in self._cache:
+            cut = await fetch_pieces(self._blobs, f"{shard}/{name}", {digest: place}, on_the_spot)
+        return (cut or (await self._pack(shard, name)).cut)(*span)
 
     async def _pack(self, shard: int, name: str) -> Pack:
         async def load() -> tuple[Pack, int]:
