@@ -10,6 +10,7 @@ from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.hosts import Host
 from tests.policy.office import in_office
+from tests.policy.test_lanes import production
 from tests.policy.test_overload import stalled_crowd
 from tests.policy.test_pauses import in_full_sandboxes
 from tests.policy.test_slots import fan_out_beside_users
@@ -107,11 +108,10 @@ def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
     assert short_steps(tmp_path, TOO_MANY_CONTEXTS)["p99_warm"] <= 3
 
 
-@known("admission lets prefill lanes fill to 80%, and short steps wait behind their slices")
+@known("lanes that are never idle make over 1% of short steps late, however short their queues")
 @pytest.mark.timeout(900)
-def test_short_steps_stay_prompt_on_launch_day(tmp_path):
-    job = make_job("launch-day", ["run.drain_s=600"], scale=0.01, seed=902, rig=True)
-    assert run_job(job, tmp_path, lambda line: None, False)["short_steps"]["p99"] <= 3
+def test_short_steps_stay_prompt_when_working_contexts_far_outgrow_the_caches(tmp_path):
+    assert production(tmp_path, 50_000)["short_steps"]["p99"] <= 3
 
 
 @known("steps wait while the lost contexts are made again")

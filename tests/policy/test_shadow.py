@@ -36,6 +36,18 @@ def test_no_size_is_negative_whatever_the_engine_counts(seed):
         cache.check_invariants()
 
 
+@pytest.mark.parametrize(("idle_s", "forgotten"), [(9, False), (1, True)])
+def test_misses_at_the_edge_of_eviction_are_not_taken_for_an_emptied_cache(idle_s, forgotten):
+    cache = ShadowCache(Instance("m", "model", 64, 1 << 20, 512), ranked=False)
+    chats = {name: chat((name, 20_000)) for name in "abc"}
+    for name, transcript in chats.items():
+        ask(cache, name, transcript, 20, 20)
+    cache.evict_age_s = 10
+    for name in "ab":
+        cache.check(cache.find(name, chats[name]), 20, 10, 0, idle_s)
+    assert (cache.find("c", chats["c"]).held_k == 0) == forgotten
+
+
 def test_ended_chats_that_shared_a_prompt_are_forgotten():
     cache = ShadowCache(Instance("m", "model", 64), ranked=False)
     for n in range(3 * CHATS_MAX):

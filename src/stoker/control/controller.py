@@ -297,7 +297,7 @@ class Controller:
             self._chats.forget(order.chat)
         for step in self.steps():
             if step.chat == order.chat and step.phase is QUEUED:
-                step.warmed_s += min(result.timing.service_s, now - step.arrived_s)
+                step.warmed_s = min(step.warmed_s + result.timing.service_s, now - step.arrived_s)
         self.scheduler.warmed(order, result, now)
         self._advance(now)
 

@@ -28,6 +28,11 @@ class Costs(Struct, frozen=True, array_like=True, gc=False):
     """The share of a prefill that decoding requests wait for. 1 where they share its steps."""
     k_per_byte: float = 0.00025
 
+    @property
+    def is_lane(self) -> bool:
+        """Prefill has a lane of its own, beside which requests decode."""
+        return self.stall < 0.5
+
     def decode(self, k: float) -> float:
         """What a request with this context adds to each step."""
         return self.decode_s + self.decode_s_per_k * k

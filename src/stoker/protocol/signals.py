@@ -299,6 +299,9 @@ class PoolPlan(Struct):
     """How long that store keeps a context that nobody uses."""
     least_worth: float = 0.0
     """A context that is worth more is refreshed before then."""
+    lane_fill: float = 0.0
+    """The prefill that waits for its servers' lanes, over what they should take. From 1, agents
+    that have lost their contexts pause. It is 0 while the caches hold all working agents."""
 
 
 class Summary(Struct):

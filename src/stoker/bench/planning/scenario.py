@@ -310,6 +310,8 @@ class Cluster(_ScenarioTable, kw_only=True):
     standins: Count | None = None
     generators: Count | None = None
     commit_every_ms: Annotated[float, Meta(gt=0, le=100)] | None = None
+    engine_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+    """Only in the rig: the mean time of a request's way to its model server and back."""
     frame_log: bool = False
     quota_bytes: Annotated[int, Meta(gt=0)] | None = None
     """The ledger's. A lower one leaves more of a member's disk to its blobs."""

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from random import Random
 
 from msgspec.structs import replace
 
@@ -33,6 +34,8 @@ NODE = "instances-0"
 _PEER_MESSAGE_S = 0.0003
 """Other messages take no time. An offer does, so that one which is declined for ever cannot stop
 the clock."""
+_TRIP_SIGMA = 0.9
+"""A busy process makes some trips several times as long as most."""
 
 
 class Instances:
@@ -51,6 +54,7 @@ class Instances:
         """The other nodes, by address."""
         self.runners: dict[str, CoreDriver] = {}
         self._kit = kit
+        self._way_s, self._rng = plan.scenario.cluster.engine_trip_ms / 2000, Random(0)
         self._tokenizers: dict[str, Tokenizer] = {}
         self._loop = loop = asyncio.get_running_loop()
         self._alarms: dict[str, asyncio.TimerHandle] = {}
@@ -132,11 +136,23 @@ class Instances:
                 self._flush()
 
     def _submit(self, instance: str, request: EngineRequest, finished: Callable[[], None]) -> None:
-        def soon() -> None:
-            self._loop.call_soon(finished)
+        def arrive() -> None:
+            self.runners[instance].watch(request, FINISHED, answer)
+            self.runners[instance].submit(request)
 
-        self.runners[instance].watch(request, FINISHED, soon)
-        self.runners[instance].submit(request)
+        def answer() -> None:
+            if self._way_s:
+                self._loop.call_later(self._one_way_s(), finished)
+            else:
+                self._loop.call_soon(finished)
+
+        if self._way_s:
+            self._loop.call_later(self._one_way_s(), arrive)
+        else:
+            arrive()
+
+    def _one_way_s(self) -> float:
+        return self._way_s * self._rng.lognormvariate(-(_TRIP_SIGMA**2) / 2, _TRIP_SIGMA)
 
     def _ran(self, run: Run, started_at: float, run_s: float) -> None:
         number, index, at = (

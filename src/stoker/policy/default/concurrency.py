@@ -68,6 +68,8 @@ CACHES_AT_STAKE = 0.5
 TRICKLE_S, TRICKLE_AT_STAKE_S = 1.0, 10.0
 """The fleet lets a held agent go this often at least, since those that run may never end."""
 REORDER_S, LATENESS_S, ACCOUNT_S = 4.0, 40.0, 10.0
+COMING_S = 0.6
+"""About how long a step takes to show in the global controller's word."""
 UNNOTICED_S = 0.05
 """A wait about as long as a commit makes no step late, however brief that is."""
 TENANTS_NAMED = 16
@@ -130,6 +132,8 @@ class PoolUse:
     tolerance: float = 1.0
     unspent: float = 1.0
     """Under 1 while its queues make more short steps late than they may."""
+    coming: Rate = field(default_factory=lambda: Rate(COMING_S))
+    """The prefill of agents that have just gone on with lost contexts."""
     late: Rate = field(default_factory=lambda: Rate(LATENESS_S))
     short: Rate = field(default_factory=lambda: Rate(ACCOUNT_S))
     missed: Rate = field(default_factory=lambda: Rate(ACCOUNT_S))

@@ -14,8 +14,8 @@ from stoker.policy.default.concurrency import ConcurrencyLimiter
 from stoker.policy.default.durations import Durations
 from stoker.policy.default.estimates import Quantile
 from stoker.policy.default.options import Options
-from stoker.policy.default.pauses import Pauses
-from stoker.policy.default.placement import HOSTS_MAX, Placement
+from stoker.policy.default.pauses import Pauses, is_likely_lost
+from stoker.policy.default.placement import Placement
 from stoker.policy.default.planner import GlobalPlanner
 from stoker.policy.default.progress import AgentProgress, StepProgress, TurnProgress
 from stoker.policy.default.tables import (
@@ -95,7 +95,7 @@ class HostDispatcher(StickyDispatcher):
     def summary(self, share: float, sessions: int, now: float) -> Summary:
         self._share, limiter = max(share, 1e-3), self._limiter
         self._placement.review(SANDBOX_POOL, self._share, now)
-        self._pauses.hosts = min(1 / self._share, HOSTS_MAX)
+        self._pauses.share = self._share
         self._admission.tick(self._share, bool(self.fleet.pools.get(SANDBOX_POOL)), now)
         summary = Summary(
             self.setting.node, round(limiter.running), len(limiter.held) + len(self._pauses.paused),
@@ -195,7 +195,7 @@ class HostDispatcher(StickyDispatcher):
             if plan.shared and step.chat and not step.agent.parent and agent.chat != step.chat:
                 agent.shared_bytes = self._shared_bytes.get(step.chat, agent.shared_bytes)
                 remember(self._shared_bytes, step.chat, agent.shared_bytes, CHATS_MAX)
-            if plan.probed:
+            if plan.probed or plan.lane_fill:
                 idle_s = step.agent.turn.idle_s * self.setting.speed + now - turn.began_s
                 step.notes.idle_s = now - agent.left_s if agent.chat == step.chat else idle_s
             if agent.waits_for:
@@ -277,7 +277,7 @@ class HostDispatcher(StickyDispatcher):
     def holds_result(self, step: StepInfo, result: Result, now: float) -> bool:
         agent: AgentProgress = step.agent.notes
         turn, uses = agent.turn, self._limiter.pools
-        pausing = [uses[pool] for pool in turn.used if uses[pool].plan.pausing]
+        pausing = [uses[pool] for pool in turn.used if self._may_pause(agent, pool, now)]
         if not (pausing and agent.chat) or agent.outstanding != 1 or step.notes.had_result:
             return False
         slow = uses[step.pool].plan.slow.get(step.instance or "", 1.0)
@@ -288,9 +288,16 @@ class HostDispatcher(StickyDispatcher):
         turn.tools.pop(step, None)
         agent.path_s = max(agent.path_s, step.notes.path_s + alone_s)
         turn.floor_s, step.notes.had_result = max(turn.floor_s, agent.path_s), True
-        if pauses := any(self._pauses.pauses(step, use, now) for use in pausing):
+        use = next((use for use in pausing if self._pauses.pauses(step, use, now)), None)
+        if use and use.plan.pausing:
             self._advice.append(Advising(agent.home, agent.chat, HELD))
-        return pauses
+        return use is not None
+
+    def _may_pause(self, agent: AgentProgress, pool: str, now: float) -> bool:
+        plan = self._limiter.pools[pool].plan
+        if plan.lane_fill:
+            return is_likely_lost(self._placement.stores[pool].lost(now - agent.left_s), plan)
+        return plan.pausing
 
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
         agent: AgentProgress = step.agent.notes
@@ -313,7 +320,7 @@ class HostDispatcher(StickyDispatcher):
         service_s = timing.service_s
         alone_s = service_s / plan.slow.get(step.instance or "", 1.0)
         if step.chat is not None:
-            if plan.probed:
+            if plan.probed or plan.lane_fill:
                 self._placement.watch(step, timing, plan)
                 agent.prompt_tokens = timing.prompt_tokens
                 agent.cached_tokens = timing.cached_tokens
@@ -322,7 +329,7 @@ class HostDispatcher(StickyDispatcher):
                 self._replies[step.pool].add(timing.output_tokens)
                 sizes = timing.prompt_tokens / 1000, step.notes.new_k, timing.output_tokens
                 alone_s = min(alone_s, plan.costs.alone(*sizes)) if plan.cached else alone_s
-                if alone_s <= SHORT_S and plan.costs.stall < 0.5:
+                if alone_s <= SHORT_S and plan.costs.is_lane:
                     service_s = _on_a_lane(timing, plan)
             turn.model_s += alone_s
         else:

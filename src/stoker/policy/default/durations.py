@@ -12,7 +12,7 @@ from stoker.protocol.signals import Length
 
 RUNS = 8
 """A session is judged by the mean of about so many runs, so one slow run does not change it."""
-USUAL_RUNS = 2
+USUAL_RUNS = 1
 """What other sessions took counts as so many of its own runs, in its expected time."""
 PROOF_RUNS, PROOF_USUAL = 3, 20
 """A new call passes for short only after so many new ones in its session, or in its kind."""

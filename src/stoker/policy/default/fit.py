@@ -24,6 +24,9 @@ PACE_TOKENS = 20
 """A shorter reply says little of the server's speed, unless most replies are as short."""
 TIMED_S = 0.1
 """A shorter prefill is lost in the rest of its request's time."""
+FED_S, TIMED_LANE_S = 0.1, 1.0
+"""A slice that was sent so long before the last one's answer has kept a lane busy. The second is
+how much such time makes a lesson."""
 TEMPLATE_BYTES = 150
 """About what a chat template adds to a prompt."""
 _PRIOR = astuple(PRIOR)[:-1]
@@ -148,6 +151,10 @@ class Engine:
         self._lesson: _Lesson | None = None
         self._timed = 0.0, 0.0, 1.0
         """The last long prefill that is known to have been computed: from, to, and its seconds."""
+        self._answered_s = self._busy_s = self._passed_k = self._passed_k2 = 0.0
+        self._busy_k = self._busy_k2 = 0.0
+        """On a lane: when a slice last ended, and what steps have brought to prefill since. Then
+        a time in which it was never idle, and what it prefilled in that."""
 
     @property
     def haste(self) -> float:
@@ -175,10 +182,15 @@ class Engine:
     def send(self, start_k: float, end_k: float, decodes: bool, now: float) -> Sent:
         """A request is to prefill from `start_k` to `end_k`."""
         self.advance(now)
-        prefill_s = self.fit.costs.prefill(start_k, end_k) + self.fit.costs.request(end_k)
+        costs, work = self.fit.costs, _prefill(start_k, end_k)
+        # Beside a lane, a request's fixed cost is mostly its way there and back.
+        prefill_s = costs.prefill(start_k, end_k) + (0.0 if costs.is_lane else costs.request(end_k))
+        if decodes:
+            self._passed_k += work[0]
+            self._passed_k2 += work[1]
         behind_s, self.owed_s = self.owed_s, self.owed_s + prefill_s
         self._unanswered_s += prefill_s
-        self._prefilled = tuple(map(add, self._prefilled, _prefill(start_k, end_k)))
+        self._prefilled = tuple(map(add, self._prefilled, work))
         self._decoders += decodes
         self.decoding_k += decodes * end_k
         return Sent(now, behind_s, prefill_s, decodes * end_k, self._total())
@@ -195,6 +207,21 @@ class Engine:
         self.owed_s = max(min(self.owed_s, self._unanswered_s), 0.0)
         self._decoders -= bool(sent.decoding_k)
         self.decoding_k = max(self.decoding_k - sent.decoding_k, 0.0)
+
+    def drained(self, sent: Sent, start_k: float, end_k: float) -> None:
+        """A slice has ended that went last in a lane's queue. So all that came before it is done.
+
+        While slices follow each other the lane is never idle, and the time between their answers
+        shows its speed, however long requests take to get there and back."""
+        costs, own = self.fit.costs, _prefill(start_k, end_k)
+        later_k, later_k2 = map(sub, self._prefilled[:2], sent.before[3:5])
+        later_s = costs.prefill_s_per_k * later_k + costs.prefill_s_per_k2 * later_k2
+        self.owed_s = min(self.owed_s, later_s)
+        if sent.at_s < self._answered_s - FED_S:
+            self._busy_s += self._at_s - self._answered_s
+            self._busy_k += own[0] + self._passed_k
+            self._busy_k2 += own[1] + self._passed_k2
+        self._answered_s, self._passed_k, self._passed_k2 = self._at_s, 0.0, 0.0
 
     def note(self, sent: Sent, start_k: float, end_k: float, tokens: int) -> None:
         """What the request that has just ended did. One that waited long would teach nothing."""
@@ -219,6 +246,10 @@ class Engine:
 
     def review(self) -> None:
         """Learn from the last request that was noted, off any step's path."""
+        if self._busy_s > TIMED_LANE_S and self._busy_k:
+            work = EngineWork(prefilled_k=self._busy_k, prefilled_k2=self._busy_k2)
+            self.fit.learn(work, EngineWork(), self._busy_s)
+            self._busy_s = self._busy_k = self._busy_k2 = 0.0
         if self._lesson is None:
             return
         lesson, self._lesson, self._merit = self._lesson, None, 0.0

@@ -31,12 +31,12 @@ FILL_MAX, HARM_MAX = 0.95, 0.15
 once their misses add this much to the time of each token."""
 RECOMPUTE_MAX = 0.15
 """Idle users' contexts can be missed too, which the fill does not show."""
-LANE_FILL_MAX, LANE_HOT = 1.2, 0.7
-"""Where prefill has a lane of its own, a miss costs the others nothing until that is this busy."""
+LANE_FULL = 0.96
+"""Where prefill has a lane of its own, a miss costs the others little until that is this busy."""
 LANE_WARM = 0.8
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
-LANE_BACKLOG_S, BACKLOG_S = 0.7, 30.0
-"""On a lane every step may wait behind the backlog. Elsewhere only cold steps do."""
+LANE_BACKLOG_S, BACKLOG_S = 2.0, 30.0
+"""On a lane, pauses keep the backlog at half of the first, if lost contexts are its cause."""
 
 
 class PoolLimit:
@@ -90,20 +90,17 @@ class PoolLimit:
         if not (fitted := [load for load in loads if load.costs]):
             # Until costs are learnt, only a real queue shows that the prefill takes time.
             return fmean([load.prefill_busy * (load.queued > 2) for load in loads]) / served
-        stalls = plan.costs.stall > 0.5
+        stalls = not plan.costs.is_lane
         most_s = BACKLOG_S if stalls else LANE_BACKLOG_S
         backlog = fmean([min(load.backlog_s / most_s, 8.0) for load in fitted])
         backlog = self._backlog.update(backlog, now)
         prefill = fmean([load.prefill_busy for load in fitted])
+        if not stalls:
+            return float(max(min(backlog ** (1 / 5), prefill / LANE_WARM), prefill / LANE_FULL))
         waste = fmean([load.recompute for load in fitted])
         misses = (waste / RECOMPUTE_MAX) ** (1 / 3)
-        if stalls:
-            memory = min(plan.cache_fill / FILL_MAX, (waste * plan.slowness / HARM_MAX) ** (1 / 3))
-            misses = max(backlog, misses)
-        else:
-            memory = min(plan.cache_fill / LANE_FILL_MAX, prefill / LANE_HOT)
-            misses = min(max(backlog ** (1 / 5), misses), prefill / LANE_WARM)
-        return float(max(memory, misses, prefill / served / PREFILL_MAX))
+        memory = min(plan.cache_fill / FILL_MAX, (waste * plan.slowness / HARM_MAX) ** (1 / 3))
+        return float(max(memory, misses, backlog, prefill / served / PREFILL_MAX))
 
 
 def add_up(demands: Sequence[Demand], scale: float) -> Demand:

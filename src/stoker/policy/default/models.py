@@ -5,6 +5,7 @@ for a slot and for the `Pacer`. So cold work goes last, and thrash cannot feed i
 """
 
 from collections.abc import Mapping, Sequence
+from copy import copy
 from math import inf
 
 from msgspec.structs import replace
@@ -39,8 +40,8 @@ FEW = 2
 """With more cold jobs than this, one that went whole would make more steps late than it saved."""
 LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
-PRICED_SETBACK_MAX_S = 10.0
-"""Where steps have prices, pauses take the lasting waits, and no turn should stand still long."""
+PAUSING_SETBACK_MAX_S = 10.0
+"""Where agents can pause, pauses take the lasting waits, and no turn should stand still long."""
 PASS_ON_S, MOVES_MAX = 0.6, 3
 """With a store, one that has queued so long goes to any peer that has room."""
 LULL_WAIT_S = 10.0
@@ -87,7 +88,8 @@ class ModelScheduler(BaseScheduler):
         self._moving: dict[Job, str] = {}
         self._asked: dict[Job, str] = {}
         """Running jobs that are to be interrupted, and those that the controller was told of."""
-        self._slicing: Job | None = None
+        self._slicing: dict[PacedRequest, Job] = {}
+        """The slices that are in the engine."""
         self._running: dict[PacedRequest, Job] = {}
         self._warming: dict[int, PacedRequest] = {}
         """By the `id` of the order, since two may be equal."""
@@ -164,8 +166,8 @@ class ModelScheduler(BaseScheduler):
 
     def next_job(self, now: float) -> Job | None:
         pacer, self.wake_s = self._pacer, None
-        if self._cold and not self._slicing:
-            self._serve_cold(self._cold.peek()[1], now)
+        while self._cold and len(self._slicing) < pacer.window and self._serve_cold(now):
+            pass
         while job := self._slots.next(now):
             self._ready[job] = now
             self._fresh.pop(job, None)
@@ -219,15 +221,18 @@ class ModelScheduler(BaseScheduler):
         return orders
 
     def warmed(self, order: Warm, result: Result, now: float) -> None:
-        request, job = self._warming.pop(id(order)), self._slicing
-        self._engine.ended(request.sent, now)
-        self._pacer.forget(request)
-        self._cache.unpin(request.context, now)
-        request.may_slice = result.status is OK and self._sliced(request, result.timing, now)
-        if job is None or job.notes is not request:
+        piece = self._warming.pop(id(order))
+        self._engine.ended(piece.sent, now)
+        self._pacer.forget(piece)
+        self._cache.unpin(piece.context, now)
+        helped = result.status is OK and self._sliced(piece, result.timing, now)
+        if (job := self._slicing.pop(piece, None)) is None:
             self._refreshes_left += 1
             return
-        self._slicing = None
+        request: PacedRequest = job.notes
+        request.slices -= 1
+        request.may_slice &= helped
+        request.done_k, request.stride = max(request.done_k, piece.done_k), piece.stride
         if self._cold.discard(job):
             self._queue(job, now)
         self._share(request, now)
@@ -242,7 +247,7 @@ class ModelScheduler(BaseScheduler):
             self._pass_on_waiting(now)
         self._set_back(now)
         for job in list(self._cold)[-1:]:  # A peer may have come back, or caught up.
-            if job is not self._slicing and (peer := self._better_peer(job)):
+            if not job.notes.slices and (peer := self._better_peer(job)):
                 self._cold.discard(job)
                 self._leaving[job] = peer
         if now >= self._reviewed_s + REVIEW_S:
@@ -268,7 +273,7 @@ class ModelScheduler(BaseScheduler):
             probes=fit.pace.probes.wanted(self._jobs),
             pace_doubt=1.1,
             contexts=cache.working,
-            backlog_s=self._engine.owed_s + sum(self._pacer.todo_s(j.notes) for j in self._cold),
+            backlog_s=self._backlog_s(),
             costs=fit.costs if settled else None,
             slowness=self._slowness.value,
             token_s=self._token_s.value,
@@ -317,6 +322,9 @@ class ModelScheduler(BaseScheduler):
         waiting = self._slots.queued + len(self._cold) + len(self._leaving)
         assert self._jobs == self.instance.slots - self._slots.free + waiting
 
+    def _backlog_s(self) -> float:
+        return self._engine.owed_s + sum([self._pacer.todo_s(job.notes) for job in self._cold])
+
     def _refreshes_pay(self) -> bool:
         """A refresh blocks a host tier's one loader, which pays only if a miss could ruin a turn.
         With a store, most steps load anyway."""
@@ -326,7 +334,7 @@ class ModelScheduler(BaseScheduler):
     def _queue(self, job: Job, now: float) -> None:
         request: PacedRequest = job.notes
         from_s, width = request.came_s + request.setback_s, max(job.hint.width, 1)
-        if self._pacer.slice_s(request):
+        if request.slices or self._pacer.slice_s(request):
             kin = 1 if request.context.count else width  # They wait for the same prefix.
             due_s = from_s + self._pacer.weighted_s(request) / kin
             cold_s = PRICED_COLD_S if job.hint.outlook else COLD_S
@@ -359,10 +367,11 @@ class ModelScheduler(BaseScheduler):
         others pass, for as long as their turns can bear."""
         late_s = now - LATE_S * self._slowness.value
         for job in [job for job in self._fresh if job.notes.came_s < late_s]:
-            if job is not self._slicing and job not in self._leaving:
+            if not job.notes.slices and job not in self._leaving:
                 del self._fresh[job]
                 length_s = job.hint.floor_s + job.hint.rest_s + 1
-                most_s = PRICED_SETBACK_MAX_S if self._pacer.plan.pausing else SETBACK_MAX_S
+                pausing = self._pacer.plan.pausing or self._pacer.plan.lane_fill
+                most_s = PAUSING_SETBACK_MAX_S if pausing else SETBACK_MAX_S
                 job.notes.setback_s = min(length_s * self._slowness.value / 2, most_s)
                 if not self._cold.discard(job):
                     self._slots.withdraw(job)
@@ -375,29 +384,50 @@ class ModelScheduler(BaseScheduler):
             for job in list(self._cold)[-KIN_MAX:]:
                 other: PacedRequest = job.notes
                 done_k = self._cache.whole(self._cache.cached_k(other.context, other.transcript))
-                if done_k > other.done_k and job is not self._slicing:
+                if done_k > other.done_k and not other.slices:
                     other.done_k = min(done_k, other.k)
                     self._cold.discard(job)
                     self._queue(job, now)
 
-    def _serve_cold(self, job: Job, now: float) -> None:
+    def _serve_cold(self, now: float) -> bool:
+        """Returns whether a slice was sent."""
+        pacer, engine, job = self._pacer, self._engine, self._next_cold()
+        if job is None:
+            return False
         request: PacedRequest = job.notes
-        cache, prefill, done_k = self._cache, self._fit.costs.prefill, request.done_k
-        self._engine.advance(now)
-        slice_s = self._pacer.slice_s(request)
-        is_busy = self._engine.owed_s > slice_s and now < request.sent.at_s + LULL_WAIT_S
+        engine.advance(now)
+        slice_s, is_lane = pacer.slice_s(request), self._fit.costs.is_lane
+        is_busy = not is_lane and engine.owed_s > slice_s and now < request.sent.at_s + LULL_WAIT_S
         may_yield = now < request.came_s + COLD_S
-        if slice_s and (is_busy or (may_yield and self._pacer.yields(request, slice_s, now))):
-            self.wake_s = now + AHEAD_S
-        elif not slice_s or self._goes_whole(request, now):
+        waits = slice_s and (is_busy or (may_yield and pacer.yields(request, slice_s, now)))
+        if not waits and slice_s and (is_lane or not self._goes_whole(request, now)):
+            self._slice(job, slice_s, now)
+            return True
+        if not waits:
             request.may_slice = False
-            self._queue(self._cold.pop(), now)
-            self.wake_s = now + AHEAD_S
-        else:
-            more_k = slice_s / prefill(done_k, done_k + 1)
-            more_k *= slice_s / prefill(done_k, done_k + more_k)
-            end_k, self._slicing = done_k + max(cache.whole(more_k), cache.block_k), job
-            self._warm(request, end_k, self._send(request, end_k, False, now))
+            self._cold.discard(job)
+            self._queue(job, now)
+        self.wake_s = now + AHEAD_S
+        return False
+
+    def _next_cold(self) -> Job | None:
+        """One that has sent all its slices only waits for their answers."""
+        if not self._slicing:
+            return self._cold.peek()[1]
+        jobs = (it for it in self._cold if not it.notes.slices or self._pacer.slice_s(it.notes))
+        return min(jobs, key=self._cold.key, default=None)
+
+    def _slice(self, job: Job, slice_s: float, now: float) -> None:
+        request: PacedRequest = job.notes
+        cache, costs, piece, from_k = self._cache, self._fit.costs, copy(request), request.asked_k
+        more_k = slice_s / costs.prefill(from_k, from_k + 1)
+        more_k *= slice_s / costs.prefill(from_k, from_k + more_k)
+        end_k = from_k + max(cache.whole(more_k), cache.block_k)
+        piece.done_k, piece.slices, piece.goes_last = from_k, 0, costs.is_lane
+        self._slicing[piece] = job
+        self._warm(piece, end_k, self._send(piece, end_k, False, now))
+        request.sent, request.idle_since_s, request.sliced_k = piece.sent, None, end_k
+        request.slices += 1
 
     def _goes_whole(self, request: PacedRequest, now: float) -> bool:
         if request.hint.outlook and now > request.came_s + WHOLE_S:
@@ -460,7 +490,9 @@ class ModelScheduler(BaseScheduler):
                 self._check(request, k, cached_k, since_s)
         if told >= 0:
             self._engine.computed(request.sent, cached_k, k)
-        if k and plain:
+        if k and told >= 0 and request.goes_last:
+            self._engine.drained(request.sent, cached_k, k)
+        elif k and plain:
             self._engine.note(request.sent, cached_k, k, timing.output_tokens)
         return cached_k
 
@@ -528,4 +560,6 @@ class ModelScheduler(BaseScheduler):
             return None
         kept_s = self._fit.costs.prefill(self._cache.common_k(request.transcript), request.done_k)
         mine = replace(mine, running=self._jobs - 1, queued=0)
+        if plan.costs.is_lane:  # Its backlog comes and goes between two reports.
+            mine.backlog_s = self._backlog_s() - (job in self._cold) * self._pacer.todo_s(request)
         return better_peer(mine, self._peers.values(), plan, self.instance.slots, kept_s)

@@ -19,6 +19,10 @@ GAIN_S, GAIN_SHARE = 0.5, 0.15
 gain the share, since the chats that follow it leave their prefixes behind."""
 BACKLOG_S = 4.0
 """Behind this much prefill, even a short step of the longest kind would be late."""
+LANE_TOLL, LANE_GAIN_S = 2, 0.1
+"""Beside a lane a prefill delays no reply, so a lost context goes to any lane that is idler."""
+FILL_WEIGHT, LANE_FILL_WEIGHT = 0.25, 0.35
+"""What a full cache adds to a chat's time, as a share of that of its replies."""
 
 
 def is_crowded(load: Load, slots: int) -> bool:
@@ -30,16 +34,20 @@ def better_peer(
 ) -> str | None:
     """`mine` leaves the step out. `kept_s` is the prefill that a peer would have to do again."""
 
+    costs = plan.costs
+    fill_weight = LANE_FILL_WEIGHT if costs.is_lane else FILL_WEIGHT
+
     def cost_s(load: Load) -> float:
-        replies_s = HORIZON_TOKENS * (plan.costs.step_s + load.decode_s)
-        crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
-        slow = plan.slow.get(load.instance, 1.0)
-        return (slow + crowding) * replies_s + (
-            1 + BACKLOG_WEIGHT * plan.costs.stall
-        ) * load.backlog_s
+        replies_s = HORIZON_TOKENS * (costs.step_s + load.decode_s)
+        crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0)
+        slow = plan.slow.get(load.instance, 1.0) + crowding + fill_weight * load.cache_fill
+        return slow * replies_s + (1 + BACKLOG_WEIGHT * costs.stall) * load.backlog_s
 
     # When every server is crowded, moves would only add work.
     best = min((peer for peer in peers if not is_crowded(peer, slots)), key=cost_s, default=mine)
-    gain_s = cost_s(mine) - cost_s(best) - TOLL * plan.slowness * kept_s
-    urgent = plan.paced or is_crowded(mine, slots)
-    return best.instance if gain_s > (GAIN_S if urgent else GAIN_SHARE * cost_s(mine)) else None
+    if costs.is_lane:
+        least_s = LANE_TOLL * kept_s + LANE_GAIN_S
+    else:
+        urgent = plan.paced or is_crowded(mine, slots)
+        least_s = TOLL * plan.slowness * kept_s + (GAIN_S if urgent else GAIN_SHARE * cost_s(mine))
+    return best.instance if cost_s(mine) - cost_s(best) > least_s else None

@@ -38,12 +38,18 @@ FULL = 0.9
 """With running requests in this share of its memory, an engine makes new ones wait."""
 STORE_SLICES = 2
 """With a store, brief turns keep away from prefills. Slices are then longer, and none yields."""
+LANE_SLICES = 3
+"""So many slices wait in a lane's queue, behind all steps. With one, the lane would stand idle for
+each one's way there and back, and could fall behind at half its speed."""
+LANE_SLICE_S, LANE_LAST = 0.12, 3.5
+"""A slice's length on a lane, and how many slices' worth goes with the step itself. Less would make
+that step late, and more the ones behind it."""
 _UNSENT = Sent(0.0)
 
 
 @dataclass(slots=True, eq=False)
 class PacedRequest:
-    """A step's prompt, or one that is being refreshed."""
+    """A step's prompt, a slice of it, or one that is being refreshed."""
 
     context: Context
     transcript: Transcript
@@ -68,6 +74,15 @@ class PacedRequest:
     """How many slices long the next one is."""
     sent: Sent = _UNSENT
     """Its last slice, or the step itself."""
+    goes_last: bool = False
+    """It is a slice on a lane, which all steps pass."""
+    slices: int = 0
+    sliced_k: float = 0.0
+    """Those that are in the engine, and where the last of them ends."""
+
+    @property
+    def asked_k(self) -> float:
+        return max(self.done_k, self.sliced_k) if self.slices else self.done_k
 
 
 class Pacer:
@@ -81,13 +96,18 @@ class Pacer:
         step 0, what it gains with each step, and when the turn began."""
         self._frailest, self._found_s = (inf, inf), -inf
 
+    @property
+    def window(self) -> int:
+        """How many slices may be in the engine at once."""
+        return LANE_SLICES if self._engine.fit.costs.is_lane else 1
+
     def due_s(self, hint: Hint, token_s: float, now: float) -> float:
         """A wait of twice the shortest replies keeps a step within three times its service time.
         One with much new text is not short."""
         return inf if hint.new_s > SHORT_S else now + 2 * self.plan.short_reply_tokens * token_s
 
     def todo_s(self, request: PacedRequest) -> float:
-        return self._engine.fit.costs.prefill(request.done_k, request.k)
+        return self._engine.fit.costs.prefill(request.asked_k, request.k)
 
     def weighted_s(self, request: PacedRequest) -> float:
         """Smith's rule: the least work goes first, weighted by how much its turn can bear."""
@@ -97,21 +117,23 @@ class Pacer:
     def priority(self, request: PacedRequest) -> int:
         """Its place in an engine whose prefills queue apart from decoding. Elsewhere priorities
         gained nothing. They do not age, so where that queue may last, all go in order."""
-        if self._engine.fit.costs.stall >= 0.5:
+        if not self._engine.fit.costs.is_lane:
             return 0
-        if self._engine.decoding_k > FULL * self._memory_k or self._engine.owed_s > STILL_S:
+        may_last = self._engine.decoding_k > FULL * self._memory_k or self._engine.owed_s > STILL_S
+        if may_last or request.goes_last:
             return PRIORITY_MAX
-        return min(round(log2(1 + 20 * self.weighted_s(request))), PRIORITY_MAX)
+        return min(round(log2(1 + 20 * self.weighted_s(request))), PRIORITY_MAX - 1)
 
     def slice_s(self, request: PacedRequest) -> float:
         """The length of its next slice. 0: the rest is too short to be worth slicing."""
         if not request.may_slice:
             return 0.0
-        intake_s = self._engine.fit.costs.request(request.done_k)
-        stride = max(request.stride, self._engine.haste)
-        slice_s = stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
-        slice_s *= STORE_SLICES if self.plan.shared else 1
-        return slice_s if self.todo_s(request) > 1.5 * slice_s else 0.0
+        costs, slice_s, last = self._engine.fit.costs, LANE_SLICE_S, LANE_LAST
+        if not costs.is_lane:
+            slice_s, last = max(SLICE_REQUESTS * costs.request(request.done_k), SLICE_MIN_S), 1.5
+            slice_s *= STORE_SLICES if self.plan.shared else 1
+        slice_s *= max(request.stride, self._engine.haste)
+        return slice_s if self.todo_s(request) > last * slice_s else 0.0
 
     def is_overdue(self, request: PacedRequest, now: float) -> bool:
         """Slices have taken as long as the rest will. Any more would make a short step late."""

@@ -1,22 +1,25 @@
 """While a pool is at its limit, agents with slack pause after a long tool call.
 
 The call's result reaches its agent late, so no short step waits, and no step's length is guessed.
-The agent with the least slack goes on first. See journal/pauses.md.
+The agent with the least slack goes on first. With a store, any agent may pause. Where prefill has
+lanes of its own, those pause that must compute their contexts again. See journal/pauses.md.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from math import inf
+from statistics import fmean
 from typing import Literal
 
 from stoker.policy.default.concurrency import MARGIN, STALL_S, ConcurrencyLimiter, Line, PoolUse
+from stoker.policy.default.placement import HOSTS_MAX
 from stoker.policy.default.prices import stretch_of
 from stoker.policy.default.progress import AgentProgress, TurnProgress
 from stoker.policy.fleet import Fleet, Member
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.signals import Hint
+from stoker.protocol.signals import Hint, Load, PoolPlan
 
 STILL_S = 30.0
 """A turn that has had no step for so long gets one agent back, whatever the load. When more agents
@@ -24,6 +27,10 @@ pause than run, this grows in proportion, up to `STALL_S`, and the turn waits fo
 pauses for over `STALL_S` more."""
 PASSING = 1.03
 """Up to this much of the limit, an agent goes on if it has less slack than all who pause."""
+LANE_BACKLOG_S, LANE_FILL_MAX = 1.0, 3.0
+"""Lanes that are never idle need about this mean backlog, and any more only makes steps late. One
+server that is far behind counts for no more than the second times that."""
+LIKELY_LOST = 0.4
 REORDER_S = 1.0
 _FIRST = -1e9
 """The place in line of a turn that has stood still."""
@@ -31,6 +38,16 @@ _FIRST = -1e9
 
 COMING = 0.5
 """An agent that goes on counts for this much of a slot in its sandbox, until that shows there."""
+
+
+def lane_fill(loads: Sequence[Load]) -> float:
+    return max(fmean([min(load.backlog_s / LANE_BACKLOG_S, LANE_FILL_MAX) for load in loads]), 1e-3)
+
+
+def is_likely_lost(chance: float, plan: PoolPlan) -> bool:
+    """To pause a context that is cached only wastes its room, or loses it. So that is risked only
+    as far as pausing the others has not been enough."""
+    return chance * max(plan.lane_fill, 1.0) ** 3 > LIKELY_LOST
 
 
 @dataclass(slots=True)
@@ -48,8 +65,8 @@ class Pauses:
     def __init__(
         self, limiter: ConcurrencyLimiter, fleet: Fleet, weights: Mapping[str, float]
     ) -> None:
-        self.hosts = 1.0
-        """Those that fill the same sandboxes."""
+        self.share = 1.0
+        """This host's part of those that fill the same instances."""
         self.paused: dict[StepInfo, _Pause] = {}
         self.bytes: Counter[PoolUse] = Counter()
         self._limiter = limiter
@@ -66,12 +83,12 @@ class Pauses:
         line = use.line(agent.turn.tenant)
         bound = step.agent.turn.sandbox if not use.plan.cached else None
         sandbox = self._fleet.members.get(bound or "")
-        waiting, fill = self._lines.get(sandbox or line), _fill(sandbox or line, use)
+        waiting, fill = self._lines.get(sandbox or line), self._fill(sandbox or line, use, now)
         if fill < 1 and not waiting:
-            return self._let_go(sandbox)
+            return self._let_go(sandbox, use, agent, now)
         stretch = self._stretch(agent, use, now)
         if waiting and fill < PASSING and stretch < waiting.peek()[0]:
-            return self._let_go(sandbox)
+            return self._let_go(sandbox, use, agent, now)
         size = agent.context_bytes - agent.shared_bytes
         pause = self.paused[step] = _Pause(use, line, size, now, sandbox)
         self._lines[sandbox or line].put(step, stretch)
@@ -98,16 +115,24 @@ class Pauses:
             while waiting:
                 key, step = waiting.peek()
                 margin = 1.0 if key > _FIRST else MARGIN if self._crowded else inf
-                if _fill(line, self.paused[step].use) >= margin:
+                if self._fill(line, self.paused[step].use, now) >= margin:
                     break
-                self._let_go(self.paused[step].sandbox)
+                self._let_go(
+                    self.paused[step].sandbox, self.paused[step].use, step.agent.notes, now
+                )
                 self.withdraw(step)
                 released.append(step)
         return released
 
-    def _let_go(self, sandbox: Member | None) -> Literal[False]:
+    def _let_go(
+        self, sandbox: Member | None, use: PoolUse, agent: AgentProgress, now: float
+    ) -> Literal[False]:
+        if use.plan.lane_fill:
+            k = (agent.context_bytes - agent.shared_bytes) * use.plan.costs.k_per_byte
+            use.coming.add(use.plan.costs.prefill(0.0, k))
+            use.coming.update(now)
         if sandbox:
-            sandbox.promised += COMING * self.hosts
+            sandbox.promised += COMING * min(1 / self.share, HOSTS_MAX)
         return False
 
     def _count(self, step: StepInfo, pause: _Pause, change: int) -> None:
@@ -145,9 +170,11 @@ class Pauses:
             pause = self.paused[step]
             self._lines[pause.sandbox or pause.line].put(step, _FIRST + turn.stalled_s - now)
 
-
-def _fill(where: Line | Member, use: PoolUse) -> float:
-    """Agents pause from 1."""
-    if isinstance(where, Line):
-        return where.running / (use.plan.pause_at * where.limit)
-    return (where.steps + where.promised) / (use.plan.pause_at * where.instance.slots)
+    def _fill(self, where: Line | Member, use: PoolUse, now: float) -> float:
+        """Agents pause from 1."""
+        if use.plan.cached and use.plan.costs.is_lane:
+            coming_s = use.coming.update(now) * use.coming.span_s / self.share / use.plan.instances
+            return use.plan.lane_fill + coming_s / LANE_BACKLOG_S
+        if isinstance(where, Line):
+            return where.running / (use.plan.pause_at * where.limit)
+        return (where.steps + where.promised) / (use.plan.pause_at * where.instance.slots)

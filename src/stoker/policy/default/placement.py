@@ -29,7 +29,7 @@ HORIZON_TOKENS = 1400
 TOLL = 10
 """On a full server, prefill that is done twice delays about so many other requests. With 5, a
 tenant's chats spread over more servers than they need."""
-LANE_TOLL, COPY_MAX_S = 2, 0.15
+LANE_TOLL, COPY_MAX_S = 6, 0.15
 """Where prefill has a lane of its own, a crowd costs little, so even a short prefix is worth
 sharing. For long ones this extra toll would pile a large tenant onto full servers."""
 MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
@@ -169,7 +169,11 @@ class Placement:
         store, block_tokens = self.stores[step.pool], member.instance.block_tokens
         if step.home != step.instance and agent.chat == step.chat:
             store.moved(agent, timing, step.notes.idle_s, block_tokens)
-        if plan.shared or step.home == step.instance:
+        if plan.lane_fill:  # Slices may have brought the context back before the step ran.
+            k, prefill = timing.prompt_tokens / 1000, plan.costs.prefill
+            again_s = timing.warmed_s + timing.recompute_s - prefill(k - step.notes.new_k, k)
+            store.came_back(step.notes.idle_s, again_s > LOST_MIN * prefill(0.0, k))
+        elif plan.shared or step.home == step.instance:
             known = max(timing.prompt_tokens - 1000 * step.notes.new_k, 1.0)
             lost = 1 - (timing.cached_tokens + block_tokens) / known
             store.came_back(step.notes.idle_s, lost if lost > LOST_MIN else 0.0)
@@ -238,7 +242,7 @@ class Placement:
         known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
         held = self._held_counts(step, prefixes if self._options.sharing else [], now)
         toll = TOLL * plan.slowness
-        lane = LANE_TOLL * (costs.stall < 0.5)
+        lane = LANE_TOLL * costs.is_lane
         best, least_s, best_miss_s = None, inf, 0.0
         for member, count in held.items():
             load, name = member.load, member.instance.name

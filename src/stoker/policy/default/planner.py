@@ -11,6 +11,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.policy.default.estimates import Average
 from stoker.policy.default.limits import PoolLimit, add_up, share_out
 from stoker.policy.default.options import Options
+from stoker.policy.default.pauses import lane_fill
 from stoker.policy.default.store import StorePlan, is_shared
 from stoker.policy.default.strain import PAUSE_AT_MAX, Headroom, Strain
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
@@ -34,6 +35,8 @@ PRICE_S = 5.0
 PAUSED_FILL, SPACIOUS_FILL = 0.95, 0.45
 """Agents pause while all contexts at work fill less of the caches than the first. Below the second,
 those that pause keep no new session out."""
+LOSING_FILL = 0.8
+"""With fuller caches, some agents lose their contexts while they wait for tools."""
 PACE_NOISE = 1.1
 """An instance within this factor of its pool's pace is not slow."""
 BRIEF_S, BRIEF_SHARE = 3.0, 0.005
@@ -137,8 +140,11 @@ class GlobalPlanner:
         demands = [each.pools[name] for each in summaries if name in each.pools]
         # A host that is not heard is taken to be like the others.
         demand = add_up(demands, 1 / min(sum(each.share for each in summaries) or 1.0, 1.0))
-        if self._options.prices and plan.cached and costs != PRIOR and costs.stall >= 0.5:
+        if self._options.prices and plan.cached and costs != PRIOR and not costs.is_lane:
             self._price(name, plan, loads, demands, now)
+        elif self._options.pausing and costs.is_lane and plan.cache_fill > LOSING_FILL:
+            plan.lane_fill = lane_fill(loads)
+        plan.goal = fmean([each.goal for each in demands if each.goal] or [plan.goal])
         self._limits[name].update(plan, loads, slots, demand, now)
         share_out(plan, demand, self._weights)
         plan.strain = self._strains[name].update(demand, now)
@@ -161,7 +167,6 @@ class GlobalPlanner:
         unhurried = not plan.paced and self._turns[name] >= TURNS_MIN
         plan.priced = plan.shared or (unhurried and bool(self._options.prices_without_store))
         plan.price = self._prices[name].update(fmean([load.price for load in loads]), now)
-        plan.goal = fmean([each.goal for each in demands if each.goal] or [plan.goal])
         paused = sum(each.paused_k for each in demands) / (
             sum(load.cache_k for load in loads) or inf
         )

@@ -29,8 +29,12 @@ DEARNESS = 2.5
 """The power of a token's cost in its worth. A cheap miss spoils no turn, and a dear one may."""
 REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
-CORRECTION = 0.02
-"""A surprise moves the capacity this far, since stated sizes have been wrong."""
+CORRECTION, CORRECTION_MIN, LEAST = 0.02, 0.004, 0.85
+"""A surprise moves the capacity up to this far, since stated sizes have been wrong. It moves less
+once surprises come from both sides, and never under the last share of the stated size."""
+EDGE = 0.6
+"""A context that was idle for this share of the age of eviction may just have been pushed out. To
+take such misses for an emptied cache would stop all refreshes, and so lose many more."""
 STORE_CORRECTION, STORE_LEAST = 1.04, 0.1
 """The same for a shared store, and the least share of its stated size. Often none is stated."""
 HITS_KEPT = 32
@@ -127,6 +131,7 @@ class ShadowCache:
         self._ended: OrderedDict[Context, None] = OrderedDict()
         """Those whose chats are over, and that still take room."""
         self._used_k = self._doomed_k = self._price = 0.0
+        self._correction = -CORRECTION
         self._missed_s = -inf
         """When the last request that missed unexpectedly was sent."""
         self._hits: deque[tuple[float, float]] = deque(maxlen=HITS_KEPT)
@@ -251,13 +256,15 @@ class ShadowCache:
         error_k = 2 * self.block_k + context.k / 8
         missed = cached_k < min(expected_k, context.prompt_k) - error_k
         if missed:
-            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP, 1.0)
+            self._correct(-1)
         elif context.evicted and min(cached_k, context.prompt_k) > expected_k + error_k:
-            self.capacity_k = min(self.capacity_k * (1 + CORRECTION), self._most_k)
+            self._correct(1)
         context.evicted = False
         if not missed:
             if cached_k > error_k + sum(map(_K, context.heads)):
                 self._hits.append((used_s, sent_s))
+            return -inf
+        if sent_s - used_s > EDGE * self.evict_age_s:
             return -inf
         emptied_s, self._missed_s = min(self._missed_s, sent_s), sent_s
         if any(from_s < emptied_s < until_s for from_s, until_s in self._hits):
@@ -332,6 +339,12 @@ class ShadowCache:
         assert all(head.holders > 0 for head in self._heads.values())
         assert self._used_k > -1e-3 and self.working_k >= 0 and self.pinned_k >= 0
         assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
+
+    def _correct(self, sign: int) -> None:
+        size = abs(self._correction) * (1.25 if sign * self._correction >= 0 else 0.5)
+        self._correction = sign * min(max(size, CORRECTION_MIN), CORRECTION)
+        least_k = max(self._stated_k * LEAST, 1.0)
+        self.capacity_k = min(max(self.capacity_k * (1 + self._correction), least_k), self._most_k)
 
     def _is_next_due(self, now: float) -> bool:
         if not (store := self._store):
