@@ -48,6 +48,17 @@ def test_misses_at_the_edge_of_eviction_are_not_taken_for_an_emptied_cache(idle_
     assert (cache.find("c", chats["c"]).held_k == 0) == forgotten
 
 
+@pytest.mark.parametrize(("salts", "held_k"), [(("", ""), 12), (("a", "a"), 12), (("a", "b"), 22)])
+def test_a_system_prompt_takes_room_once_for_each_salt(salts, held_k):
+    cache = ShadowCache(Instance("m", "model", 64, 1 << 20, 512), ranked=False)
+    for name, salt in zip("xy", salts, strict=True):
+        transcript = chat(("system", 10_000), (name, 1000))
+        cache.find(name, transcript, salt)
+        ask(cache, name, transcript, 11, 11)
+    cache.review(PRIOR, 0)
+    assert round(cache.working_k) == held_k
+
+
 def test_ended_chats_that_shared_a_prompt_are_forgotten():
     cache = ShadowCache(Instance("m", "model", 64), ranked=False)
     for n in range(3 * CHATS_MAX):

@@ -424,7 +424,7 @@ class Controller:
             if transcript is None:
                 return None
             step = HeldJob(run.key, run.session, self.instance.pool, run.hint, now, movable)
-            step.chat, step.transcript = work.chat, transcript
+            step.chat, step.transcript, step.cache_salt = work.chat, transcript, work.cache_salt
             step.made_tokens = len(work.begun.tokens) if work.begun else 0
         else:
             step = HeldJob(run.key, run.session, work.name, run.hint, now, movable)

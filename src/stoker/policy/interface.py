@@ -186,6 +186,8 @@ class Job:
     """The scheduler sets this as a chat's job starts, if it may later want to move its reply."""
     made_tokens: int = 0
     """Those of its reply that were decoded before it was last interrupted."""
+    cache_salt: str = ""
+    """Chats share a cached prefix only if they have the same."""
 
 
 class Rank(NamedTuple):

@@ -27,8 +27,10 @@ class BlankMessage(bytes):
 
 
 class BlankChat:
-    def __init__(self, name: str, spec: ModelSpec) -> None:
+    def __init__(self, name: str, spec: ModelSpec, cache_salt: str = "") -> None:
         self.name = name
+        self.cache_salt = cache_salt
+        self._salt = xxh3_64_intdigest(cache_salt.encode()) >> 1 if cache_salt else 0
         self.home: str | None = None
         self._spec = spec
         self.clear()
@@ -55,7 +57,8 @@ class BlankChat:
         described = f"{label} {tokens} {spec.block_tokens} {spec.bytes_per_token}"
         digest = xxh3_64_intdigest(described.encode(), self.transcript.digests[-1]) >> 1
         self.tokens += tokens
-        names.extend(range(digest + len(names), digest + self.tokens // spec.block_tokens))
+        salted = digest ^ self._salt
+        names.extend(range(salted + len(names), salted + self.tokens // spec.block_tokens))
         message = BlankMessage(b'{"id":%d}' % digest)
         message.size = _WRAPPING_BYTES + len(role) + tokens * spec.bytes_per_token
         message.tokens, message.end, message.names = tokens, self.tokens, names

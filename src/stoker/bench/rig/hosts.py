@@ -171,6 +171,7 @@ class RigHost:
             base = chat.home_count if chat.home == instance and not whole else 0
             base = min(base, len(transcript.messages))
             work = ChatDelta(chat.name, base, transcript.digests[base], transcript.messages[base:])
+            work.cache_salt = chat.cache_salt
         hint, session = self.policy.hint(step, self.now()), step.agent.turn.session
         self._instances.steps[key] = step
         run = Run(instance, key, self._shard, _EPOCH, 1, session, work, None, hint, pool=step.pool)

@@ -69,7 +69,8 @@ async def play(
         RigHost(name := f"host-{n}", n, dispatcher(setting(name)), instances, commit_s)
         for n in range(layout.hosts)
     ]
-    service = RigService(hosts, kit, scenario.models.spec(), RowWriter(records, LOSSES))
+    lost = RowWriter(records, LOSSES)
+    service = RigService(hosts, kit, scenario.models.spec(), lost, scenario.load.secure)
     users = Users(plan, kit, service, Crowd(list(range(scenario.load.sessions)), job.cap))
     async with asyncio.TaskGroup() as group:
         ticking = group.create_task(_tick(policy.planner(setting(_GLOBAL)), hosts, instances))

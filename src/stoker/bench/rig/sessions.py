@@ -24,11 +24,13 @@ class RigService:
     own_refusals = 0
 
     def __init__(
-        self, hosts: Sequence[RigHost], kit: Kit, spec: ModelSpec, lost: RowWriter
+        self, hosts: Sequence[RigHost], kit: Kit, spec: ModelSpec, lost: RowWriter, salted: bool
     ) -> None:
         self.kit = kit
         self.spec = spec
         self.lost = lost
+        self.salted = salted
+        """Tenants have tokens, so they share no prefix in a cache."""
         self.working: dict[_RigVisit, None] = {}
         self._hosts = hosts
 
@@ -145,7 +147,8 @@ class _RigAgent:
 
     def __init__(self, visit: _RigVisit, name: str) -> None:
         self._host, self._kit, session = visit.host, visit.service.kit, visit.session
-        self._chat = self._host.chats[name] = BlankChat(name, visit.service.spec)
+        salt = f"tenant-{session.tenant}" if visit.service.salted else ""
+        self._chat = self._host.chats[name] = BlankChat(name, visit.service.spec, salt)
         self._step: RigStep | None = None
         self._steps_done = 0
         self._workspace: str | None = None
@@ -167,7 +170,7 @@ class _RigAgent:
             chat.add(str(number), plan.prompt_tokens - chat.tokens)
             step = RigStep(self.info, MODEL_POOL, MODEL_POOL, host.now(), args=b"{}")
             step.chat, step.transcript, step.blank = chat.name, chat.transcript, chat
-            step.earlier = []
+            step.earlier, step.cache_salt = [], chat.cache_salt
             step.reply = chat.compose("assistant", "reply", plan.tokens)
         else:
             step = RigStep(self.info, SANDBOX_POOL, plan.name, host.now(), plan.stateful)

@@ -120,7 +120,7 @@ class ModelScheduler(BaseScheduler):
     def enqueue(self, job: Job, now: float) -> None:
         cache, transcript, hint = self._cache, job.transcript, job.hint
         assert job.chat is not None and transcript is not None
-        context, declined = cache.find(job.chat, transcript), job.notes is not None
+        context, declined = cache.find(job.chat, transcript, job.cache_salt), job.notes is not None
         k = context.size_k(transcript, self._fit.costs.k_per_byte) + job.made_tokens / 1000
         is_kept = job.made_tokens and (declined or self._pacer.plan.shared)
         done_k = k if is_kept else cache.cached_k(context, transcript)
@@ -143,7 +143,7 @@ class ModelScheduler(BaseScheduler):
         if not self._options.priority:
             hint.length = Length.UNKNOWN
         if hint.outlook:
-            context.shared_k = max(hint.outlook.shared_k, cache.common_k(transcript))
+            context.shared_k = max(hint.outlook.shared_k, cache.common_k(context))
             self._tariff.add(job.notes)
         probes = self._fit.pace.probes
         if probes.left and not context.count:  # A chat that has been here is not used twice.
@@ -357,7 +357,7 @@ class ModelScheduler(BaseScheduler):
             request: PacedRequest = job.notes
             waits = not (job in self._cold or job in self._leaving)
             if waits and job.movable and job.hint.outlook and job.moves < MOVES_MAX:
-                common_k = self._cache.common_k(request.transcript)
+                common_k = self._cache.common_k(request.context)
                 if peer := self._tariff.peer_with_room(request, self._peers, common_k):
                     self._slots.withdraw(job)
                     self._leaving[job] = peer
@@ -510,7 +510,7 @@ class ModelScheduler(BaseScheduler):
         """Requests that were sent as warm since then are cold, which hosts and peers must see."""
         for each in self._running if emptied_s > -inf else ():
             if each.idle_since_s is not None and each.idle_since_s < emptied_s <= each.sent.at_s:
-                left_k = min(self._cache.common_k(each.transcript), each.done_k)
+                left_k = min(self._cache.common_k(each.context), each.done_k)
                 more_s = self._fit.costs.prefill(left_k, each.done_k)
                 each.done_k, each.sent = left_k, self._engine.underrated(each.sent, more_s)
 
@@ -532,7 +532,7 @@ class ModelScheduler(BaseScheduler):
         self._asked.clear()
         for request, job in self._running.items():
             if job.interruptible and tariff.is_due(request):
-                common_k = self._cache.common_k(request.transcript)
+                common_k = self._cache.common_k(request.context)
                 mine = self._load_without(request)
                 if peer := tariff.peer_for_rest(request, mine, self._peers, common_k):
                     self._moving[job] = peer
@@ -552,13 +552,13 @@ class ModelScheduler(BaseScheduler):
         if not (self._peers and job.movable and self._options.migration) or job.moves:
             return None
         if request in self._tariff.requests:
-            mine, common_k = self._load_without(request), self._cache.common_k(request.transcript)
+            mine, common_k = self._load_without(request), self._cache.common_k(request.context)
             return self._tariff.cheaper_peer(request, mine, self._peers, common_k)
         lost = request.context.count or is_crowded(mine, self.instance.slots)
         cold = 2 * request.done_k < request.k and lost
         if slots.free and not cold and mine.instance not in plan.slow:
             return None
-        kept_s = self._fit.costs.prefill(self._cache.common_k(request.transcript), request.done_k)
+        kept_s = self._fit.costs.prefill(self._cache.common_k(request.context), request.done_k)
         mine = replace(mine, running=self._jobs - 1, queued=0)
         if plan.costs.is_lane:  # Its backlog comes and goes between two reports.
             mine.backlog_s = self._backlog_s() - (job in self._cold) * self._pacer.todo_s(request)

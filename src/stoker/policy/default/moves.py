@@ -21,12 +21,19 @@ BACKLOG_S = 4.0
 """Behind this much prefill, even a short step of the longest kind would be late."""
 LANE_TOLL, LANE_GAIN_S = 2, 0.1
 """Beside a lane a prefill delays no reply, so a lost context goes to any lane that is idler."""
+ROOM_TOLL, ROOMY, FULL = 10, 0.6, 0.9
+"""As the caches fill, a second copy of a prefix also pushes out contexts, again and again."""
 FILL_WEIGHT, LANE_FILL_WEIGHT = 0.25, 0.35
 """What a full cache adds to a chat's time, as a share of that of its replies."""
 
 
 def is_crowded(load: Load, slots: int) -> bool:
     return load.backlog_s > BACKLOG_S or load.running + load.queued >= slots
+
+
+def lane_toll(plan: PoolPlan) -> float:
+    """For each second of a prefix that a server computes, though another has it."""
+    return LANE_TOLL + ROOM_TOLL * min(max((plan.cache_fill - ROOMY) / (FULL - ROOMY), 0.0), 1.0)
 
 
 def better_peer(
@@ -46,7 +53,7 @@ def better_peer(
     # When every server is crowded, moves would only add work.
     best = min((peer for peer in peers if not is_crowded(peer, slots)), key=cost_s, default=mine)
     if costs.is_lane:
-        least_s = LANE_TOLL * kept_s + LANE_GAIN_S
+        least_s = lane_toll(plan) * kept_s + LANE_GAIN_S
     else:
         urgent = plan.paced or is_crowded(mine, slots)
         least_s = TOLL * plan.slowness * kept_s + (GAIN_S if urgent else GAIN_SHARE * cost_s(mine))

@@ -110,8 +110,11 @@ class Pacer:
         return self._engine.fit.costs.prefill(request.asked_k, request.k)
 
     def weighted_s(self, request: PacedRequest) -> float:
-        """Smith's rule: the least work goes first, weighted by how much its turn can bear."""
-        weight = 2 + 0.4 * min(request.hint.floor_s, YOUNG_S)
+        """Smith's rule: the least work goes first, weighted by how much its turn can bear. On a
+        lane, the first steps of a young fan-out would together pass warm steps for a second."""
+        hint = request.hint
+        fans_out = hint.width > 1 and self._engine.fit.costs.is_lane
+        weight = 2 + 0.4 * (YOUNG_S if fans_out else min(hint.floor_s, YOUNG_S))
         return min(self.todo_s(request) * weight, WEIGHTED_MAX_S)
 
     def priority(self, request: PacedRequest) -> int:

@@ -11,6 +11,7 @@ from math import exp, inf
 
 from xxhash import xxh3_64_intdigest
 
+from stoker.policy.default.moves import lane_toll
 from stoker.policy.default.options import Options
 from stoker.policy.default.prices import Need, Quote, load_time_s, miss_toll, need_of, sharing
 from stoker.policy.default.readers import Readers
@@ -29,7 +30,7 @@ HORIZON_TOKENS = 1400
 TOLL = 10
 """On a full server, prefill that is done twice delays about so many other requests. With 5, a
 tenant's chats spread over more servers than they need."""
-LANE_TOLL, COPY_MAX_S = 6, 0.15
+COPY_MAX_S = 0.25
 """Where prefill has a lane of its own, a crowd costs little, so even a short prefix is worth
 sharing. For long ones this extra toll would pile a large tenant onto full servers."""
 MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
@@ -242,7 +243,7 @@ class Placement:
         known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
         held = self._held_counts(step, prefixes if self._options.sharing else [], now)
         toll = TOLL * plan.slowness
-        lane = LANE_TOLL * costs.is_lane
+        lane = lane_toll(plan) if costs.is_lane else 0.0
         best, least_s, best_miss_s = None, inf, 0.0
         for member, count in held.items():
             load, name = member.load, member.instance.name

@@ -12,6 +12,8 @@ from itertools import chain
 from math import inf, pow
 from operator import attrgetter
 
+from xxhash import xxh3_64_intdigest
+
 from stoker.policy.interface import CacheOrder, Evict, Rank
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.costs import PRIOR, Costs
@@ -20,18 +22,21 @@ from stoker.protocol.transcript import Transcript
 
 HEADS = 3
 """Chats may share their first messages: a system prompt, a tenant's text and a turn's brief."""
+SALTED_COMMON = 16
+"""A tenant with more chats than this on one server has more than one turn, and so uses others."""
 CHATS_MAX = 2048
-MARGIN = 0.04
+MARGIN = 0.05
 """A context is refreshed when this share of the cache is left to go before it."""
-KEEP = 0.9
-"""The share of the cache that is worth refreshing. Refreshes double from 0.88 to 0.92."""
+KEEP = 0.89
+"""The share of the cache that is worth refreshing. With 0.03 more, there are half as many again."""
 DEARNESS = 2.5
 """The power of a token's cost in its worth. A cheap miss spoils no turn, and a dear one may."""
 REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
-CORRECTION, CORRECTION_MIN, LEAST = 0.02, 0.004, 0.85
+CORRECTION, CORRECTION_MIN, LEAST = 0.25, 0.005, 0.85
 """A surprise moves the capacity up to this far, since stated sizes have been wrong. It moves less
 once surprises come from both sides, and never under the last share of the stated size."""
+CORRECTION_FIRST = 0.015
 EDGE = 0.6
 """A context that was idle for this share of the age of eviction may just have been pushed out. To
 take such misses for an emptied cache would stop all refreshes, and so lose many more."""
@@ -65,6 +70,9 @@ class Context:
     chat: str
     transcript: Transcript | None
     """None once the chat is over or its context is lost, since only a refresh needs it."""
+    salt: int = 0
+    first: int = 0
+    """Its tenant's salt, which keys its heads with their digests, and the key of its first."""
     count: int = 0
     digest: int = 0
     """Of its last prompt. A client may send the reply back in another form."""
@@ -131,7 +139,7 @@ class ShadowCache:
         self._ended: OrderedDict[Context, None] = OrderedDict()
         """Those whose chats are over, and that still take room."""
         self._used_k = self._doomed_k = self._price = 0.0
-        self._correction = -CORRECTION
+        self._correction, self._corrected_s = CORRECTION_FIRST, -inf
         self._missed_s = -inf
         """When the last request that missed unexpectedly was sent."""
         self._hits: deque[tuple[float, float]] = deque(maxlen=HITS_KEPT)
@@ -141,13 +149,15 @@ class ShadowCache:
         self._doomed: dict[Context, float] = {}
         """Those that go before them, and were not worth a refresh."""
 
-    def find(self, chat: str, transcript: Transcript) -> Context:
+    def find(self, chat: str, transcript: Transcript, cache_salt: str = "") -> Context:
         context = self._chats.get(chat)
         if context and context.count and not transcript.starts_with(context.count, context.digest):
             self._bury(self._chats.pop(chat))
             context = None
         if context is None:
-            context = self._chats[chat] = Context(chat, transcript)
+            salt = xxh3_64_intdigest(cache_salt.encode()) if cache_salt else 0
+            first = transcript.digests[min(len(transcript), 1)] ^ salt
+            context = self._chats[chat] = Context(chat, transcript, salt, first)
             if len(self._chats) > CHATS_MAX:
                 self._bury(self._chats.popitem(last=False)[1])
         self._chats.move_to_end(chat)
@@ -158,13 +168,13 @@ class ShadowCache:
         """How much of a prompt should need no prefill."""
         if context.held_k and context.count:
             return min(context.held_k, context.k)
-        heads = transcript.digests[1 : min(HEADS + 1, len(transcript))]
-        return sum(self._heads[digest].k for digest in heads if digest in self._heads)
+        keys = (it ^ context.salt for it in transcript.digests[1 : min(HEADS + 1, len(transcript))])
+        return sum(self._heads[key].k for key in keys if key in self._heads)
 
-    def common_k(self, transcript: Transcript) -> float:
+    def common_k(self, context: Context) -> float:
         """Its first message, if that is a system prompt which any server is likely to have."""
-        head = self._heads.get(transcript.digests[min(len(transcript), 1)])
-        return head.k if head and head.holders > 1 else 0.0
+        head = self._heads.get(context.first)
+        return head.k if head and head.holders > (SALTED_COMMON if context.salt else 1) else 0.0
 
     def whole(self, k: float) -> float:
         """Engines keep only whole blocks."""
@@ -192,7 +202,7 @@ class ShadowCache:
         for n in range(len(context.heads) + 1, min(HEADS + 1, len(transcript))):
             if whole_k * sizes[n] > k * sizes[-1]:
                 break
-            digest = transcript.digests[n]
+            digest = transcript.digests[n] ^ context.salt
             if (head := self._heads.get(digest)) is None:
                 head_k = whole_k * (sizes[n] - sizes[n - 1]) / sizes[-1]
                 head = self._heads[digest] = Head(digest, head_k)
@@ -256,9 +266,9 @@ class ShadowCache:
         error_k = 2 * self.block_k + context.k / 8
         missed = cached_k < min(expected_k, context.prompt_k) - error_k
         if missed:
-            self._correct(-1)
+            self._correct(-1, used_s, sent_s)
         elif context.evicted and min(cached_k, context.prompt_k) > expected_k + error_k:
-            self._correct(1)
+            self._correct(1, used_s, sent_s)
         context.evicted = False
         if not missed:
             if cached_k > error_k + sum(map(_K, context.heads)):
@@ -340,8 +350,12 @@ class ShadowCache:
         assert self._used_k > -1e-3 and self.working_k >= 0 and self.pinned_k >= 0
         assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
 
-    def _correct(self, sign: int) -> None:
-        size = abs(self._correction) * (1.25 if sign * self._correction >= 0 else 0.5)
+    def _correct(self, sign: int, used_s: float, sent_s: float) -> None:
+        """One error surprises many, so a context that was idle at the last change says nothing."""
+        if used_s < self._corrected_s:
+            return
+        self._corrected_s = sent_s
+        size = abs(self._correction) * (1.5 if sign * self._correction >= 0 else 0.5)
         self._correction = sign * min(max(size, CORRECTION_MIN), CORRECTION)
         least_k = max(self._stated_k * LEAST, 1.0)
         self.capacity_k = min(max(self.capacity_k * (1 + self._correction), least_k), self._most_k)
