@@ -300,7 +300,8 @@ class PoolPlan(Struct):
     least_worth: float = 0.0
     """A context that is worth more is refreshed before then."""
     lane_fill: float = 0.0
-    """The prefill that waits for its servers' lanes, over what they should take. From 1, agents
+    lane_backlog_s: float = 1.0
+    """The mean prefill that waits for a lane, over the second, which is what should. From 1, agents
     that have lost their contexts pause. It is 0 while the caches hold all working agents."""
 
 

@@ -24,6 +24,8 @@ class _Cached(msgspec.Struct):
     advice: Advice | None
     advised_s: float
     heads: list[tuple[int, float]]
+    salt: int
+    first: int
 
 
 def pack(contexts: list[Context], now: float) -> bytes:
@@ -34,7 +36,7 @@ def _describe(it: Context, now: float) -> _Cached:
     cached = _Cached(
         it.chat, it.count, it.digest, it.size, it.k, it.prompt_k, it.held_k, it.shared_k,
         now if it.users else it.used_s, it.advice, it.advised_s,
-        [(head.digest, head.k) for head in it.heads],
+        [(head.digest, head.k) for head in it.heads], it.salt, it.first,
     )  # fmt: skip
     if it.users and it.transcript and it.held_k > it.k:  # Its reply will come to this process.
         cached.count, cached.digest = len(it.transcript), it.transcript.digests[-1]
@@ -50,7 +52,7 @@ def unpack(data: bytes) -> list[Context]:
         return []
     return [
         Context(
-            it.chat, None, it.count, it.digest, it.size, it.k, it.prompt_k,
+            it.chat, None, it.salt, it.first, it.count, it.digest, it.size, it.k, it.prompt_k,
             tuple(Head(*head) for head in it.heads), it.shared_k, it.held_k,
             used_s=it.used_s, advice=it.advice, advised_s=it.advised_s,
         )

@@ -35,8 +35,8 @@ LANE_FULL = 0.96
 """Where prefill has a lane of its own, a miss costs the others little until that is this busy."""
 LANE_WARM = 0.8
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
-LANE_BACKLOG_S, BACKLOG_S = 2.0, 30.0
-"""On a lane, pauses keep the backlog at half of the first, if lost contexts are its cause."""
+LANE_BACKLOG_S, BACKLOG_S = 3.0, 30.0
+"""On a lane, pauses keep the backlog well under the first, if lost contexts are its cause."""
 
 
 class PoolLimit:
@@ -115,6 +115,7 @@ def add_up(demands: Sequence[Demand], scale: float) -> Demand:
         tenants=sum(demand.tenants - len(demand.largest) for demand in demands),
         largest=largest,
         steps=round(scale * sum(demand.steps for demand in demands)),
+        refused=sum(demand.refused for demand in demands),
         late_per_s=sum(demand.late_per_s for demand in demands),
         bearable_per_s=sum(demand.bearable_per_s for demand in demands),
         short_per_s=sum(demand.short_per_s for demand in demands),

@@ -19,7 +19,7 @@ from stoker.policy.default.progress import AgentProgress, TurnProgress
 from stoker.policy.fleet import Fleet, Member
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.signals import Hint, Load, PoolPlan
+from stoker.protocol.signals import Demand, Hint, Load, PoolPlan
 
 STILL_S = 30.0
 """A turn that has had no step for so long gets one agent back, whatever the load. When more agents
@@ -27,9 +27,13 @@ pause than run, this grows in proportion, up to `STALL_S`, and the turn waits fo
 pauses for over `STALL_S` more."""
 PASSING = 1.03
 """Up to this much of the limit, an agent goes on if it has less slack than all who pause."""
-LANE_BACKLOG_S, LANE_FILL_MAX = 1.0, 3.0
-"""Lanes that are never idle need about this mean backlog, and any more only makes steps late. One
-server that is far behind counts for no more than the second times that."""
+LANE_BACKLOG_S, TURNED_AWAY_BACKLOG_S = 1.8, 0.9
+"""Lanes that are never idle need the first as their mean backlog. While sessions are turned away,
+prompt steps count for more than the last few of those, and it falls as far as the second."""
+TURNED_AWAY = 0.1
+"""It has fallen all the way with so many refused sessions for each running agent."""
+LANE_FILL_MAX = 3.0
+"""One server that is far behind counts for no more."""
 LIKELY_LOST = 0.4
 REORDER_S = 1.0
 _FIRST = -1e9
@@ -40,8 +44,11 @@ COMING = 0.5
 """An agent that goes on counts for this much of a slot in its sandbox, until that shows there."""
 
 
-def lane_fill(loads: Sequence[Load]) -> float:
-    return max(fmean([min(load.backlog_s / LANE_BACKLOG_S, LANE_FILL_MAX) for load in loads]), 1e-3)
+def plan_lanes(plan: PoolPlan, loads: Sequence[Load], demand: Demand) -> None:
+    away = min(demand.refused / (TURNED_AWAY * demand.running + 1), 1.0)
+    plan.lane_backlog_s = most_s = LANE_BACKLOG_S + away * (TURNED_AWAY_BACKLOG_S - LANE_BACKLOG_S)
+    fills = [min(load.backlog_s / most_s, LANE_FILL_MAX) for load in loads]
+    plan.lane_fill = max(fmean(fills), 1e-3)
 
 
 def is_likely_lost(chance: float, plan: PoolPlan) -> bool:
@@ -174,7 +181,7 @@ class Pauses:
         """Agents pause from 1."""
         if use.plan.cached and use.plan.costs.is_lane:
             coming_s = use.coming.update(now) * use.coming.span_s / self.share / use.plan.instances
-            return use.plan.lane_fill + coming_s / LANE_BACKLOG_S
+            return use.plan.lane_fill + coming_s / use.plan.lane_backlog_s
         if isinstance(where, Line):
             return where.running / (use.plan.pause_at * where.limit)
         return (where.steps + where.promised) / (use.plan.pause_at * where.instance.slots)

@@ -11,7 +11,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.policy.default.estimates import Average
 from stoker.policy.default.limits import PoolLimit, add_up, share_out
 from stoker.policy.default.options import Options
-from stoker.policy.default.pauses import lane_fill
+from stoker.policy.default.pauses import plan_lanes
 from stoker.policy.default.store import StorePlan, is_shared
 from stoker.policy.default.strain import PAUSE_AT_MAX, Headroom, Strain
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
@@ -143,7 +143,7 @@ class GlobalPlanner:
         if self._options.prices and plan.cached and costs != PRIOR and not costs.is_lane:
             self._price(name, plan, loads, demands, now)
         elif self._options.pausing and costs.is_lane and plan.cache_fill > LOSING_FILL:
-            plan.lane_fill = lane_fill(loads)
+            plan_lanes(plan, loads, demand)
         plan.goal = fmean([each.goal for each in demands if each.goal] or [plan.goal])
         self._limits[name].update(plan, loads, slots, demand, now)
         share_out(plan, demand, self._weights)
