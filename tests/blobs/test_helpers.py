@@ -40,6 +40,19 @@ def test_only_a_large_batch_starts_one_and_damage_is_still_noticed(store, tmp_pa
     assert store.damage_found == 1 and not list(tmp_path.glob("*/*.partial"))
 
 
+def test_helpers_survey_a_large_store_as_it_starts(tmp_path, monkeypatch):
+    monkeypatch.setattr("stoker.blobs.helpers.SURVEYED_ALONE", 0)
+    for name, data in (held := {name_blob(n, "a", b"x"): b"x" for n in range(40)}).items():
+        (tmp_path / name).parent.mkdir()
+        (tmp_path / name).write_bytes(data)
+    (tmp_path / held.popitem()[0]).write_bytes(b"")
+    (tmp_path / "0/stray").touch()
+    (draft := tmp_path / "1/draft.partial").touch()
+    again = Store(files := DiskFiles(tmp_path), 0, HelpedBatches(files, tmp_path))
+    assert sorted(again.names()) == sorted(held) and again.damage_found == 1
+    assert not draft.exists() and not helpers(tmp_path)
+
+
 def test_a_write_whose_helper_fails_or_dies_is_not_confirmed_and_the_next_works(store, tmp_path):
     store.write(blobs("first"))
     shutil.rmtree(tmp_path / "3")

@@ -1,9 +1,13 @@
 """The steps that the store takes for many files at once."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 from stoker.blobs.files import Files
+from stoker.blobs.names import parse_name
+
+Survey = tuple[list[str], list[str]]
+"""Some paths, and those of them that may not be files of the size that their names give."""
 
 
 class FileBatches:
@@ -11,6 +15,20 @@ class FileBatches:
 
     def __init__(self, files: Files) -> None:
         self._files = files
+
+    def survey(self) -> Iterator[Survey]:
+        """Of every file, in parts."""
+        yield self._surveyed(self._files.scan())
+
+    def _surveyed(self, paths: Iterable[str]) -> Survey:
+        found, doubtful = [*paths], []
+        for path in found:
+            try:
+                if self._files.size(path) != parse_name(path).size:
+                    doubtful.append(path)
+            except (OSError, ValueError):
+                doubtful.append(path)
+        return found, doubtful
 
     def write_synced(self, contents: Mapping[str, bytes | str]) -> None:
         """Each path has its bytes, or another path to link to. After an `OSError`, remove all."""

@@ -5,18 +5,21 @@ that decrypts, handing that lock over costs more than the calls do. A helper has
 """
 
 import errno
+import os
 import socket
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from stoker.blobs.batch import FileBatches
+from stoker.blobs.batch import FileBatches, Survey
 from stoker.blobs.files import DiskFiles
 from stoker.system.parent_death import dying_with_parent
 
@@ -25,6 +28,9 @@ HELPERS_MAX = 6
 FILES_MIN = 8
 """Fewer are not worth the journey, so a quiet server starts no helper."""
 IDLE_S = 60.0
+SURVEYED_ALONE = 20_000
+"""Files. The helpers survey the rest, since a million on a cold disk would take a minute."""
+_FOLDERS_A_PART = 16
 _SIZE_BYTES = 8
 
 
@@ -63,16 +69,38 @@ class _Helper:
         self._process.wait()
 
 
-class HelpedBatches(FileBatches):
-    """Calls may come from several threads."""
-
+class _DiskBatches(FileBatches):
     def __init__(self, files: DiskFiles, root: Path) -> None:
         super().__init__(files)
         self._root = root
+
+    def survey_folders(self, folders: Sequence[str]) -> Survey:
+        listed = ((folder, os.listdir(self._root / folder)) for folder in folders)
+        return self._surveyed(f"{folder}/{name}" for folder, names in listed for name in names)
+
+
+class HelpedBatches(_DiskBatches):
+    """Calls may come from several threads."""
+
+    def __init__(self, files: DiskFiles, root: Path) -> None:
+        super().__init__(files, root)
         self._idle: list[_Helper] = []
         """The one that was used last comes last."""
         self._lock = threading.Lock()
         self._places = threading.Semaphore(HELPERS_MAX)
+
+    def survey(self) -> Iterator[Survey]:
+        """It must be the only call that is under way."""
+        folders, size = [each.name for each in self._root.glob("[0-9]*/")], _FOLDERS_A_PART
+        parts, count = [folders[at : at + size] for at in range(0, len(folders), size)], 0
+        while parts and count < SURVEYED_ALONE:
+            yield (survey := self.survey_folders(parts.pop()))
+            count += len(survey[0])
+        try:
+            with ThreadPoolExecutor(HELPERS_MAX) as threads:
+                yield from threads.map(partial(self._run, "survey_folders"), parts)
+        finally:
+            self.close_idle(0)  # They end with those threads.
 
     def write_synced(self, contents: Mapping[str, bytes | str]) -> None:
         self._run("write_synced", contents)
@@ -131,4 +159,4 @@ def _serve(batches: FileBatches, channel: socket.socket) -> None:
 
 
 if __name__ == "__main__":
-    _serve(FileBatches(DiskFiles(Path(sys.argv[1]))), socket.socket(fileno=0))
+    _serve(_DiskBatches(DiskFiles(root := Path(sys.argv[1])), root), socket.socket(fileno=0))

@@ -31,21 +31,20 @@ class Index:
         return self._length
 
     def add(self, name: str, generation: int = 0) -> None:
-        if name not in self:
-            for group in self._count(name, 1):
-                group[name] = generation
+        if name not in (bucket := self._buckets[(hashed := _hash(name)) % BUCKETS]):
+            self._count(name, hashed, 1)[name] = bucket[name] = generation
 
     def discard(self, name: str) -> None:
-        if name in self:
-            for group in self._count(name, -1):
-                del group[name]
+        if name in (bucket := self._buckets.get((hashed := _hash(name)) % BUCKETS, {})):
+            del self._count(name, hashed, -1)[name], bucket[name]
 
-    def _count(self, name: str, sign: int) -> tuple[dict[str, int], ...]:
-        parsed, hashed = parse_name(name), _hash(name)
+    def _count(self, name: str, hashed: int, sign: int) -> dict[str, int]:
+        """Returns the names of its shard."""
+        parsed = parse_name(name)
         self.digests[hashed % BUCKETS] ^= hashed
         self.size_bytes += sign * parsed.size
         self._length += sign
-        return self._buckets[hashed % BUCKETS], self._shards[parsed.shard]
+        return self._shards[parsed.shard]
 
     def in_shard(self, shard: int) -> list[str]:
         return list(self._shards.get(shard, ()))

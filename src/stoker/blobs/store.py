@@ -74,10 +74,15 @@ class Store:
         self.damage_found = self.writes = 0
         self._last_writes: dict[str, int] = {}
         """By folder."""
-        for path in files.scan():
-            with suppress(ValueError, OSError):
-                files.remove(path) if path.endswith(_DRAFT) else self._hold(path)
-        self._check_sizes()
+        doubtful = list[str]()
+        for paths, its_doubtful in self._batches.survey():
+            doubtful += its_doubtful
+            for path in paths:
+                try:  # noqa: SIM105, since `suppress` would add a second to a million.
+                    files.remove(path) if path.endswith(_DRAFT) else self._hold(path)
+                except (ValueError, OSError):
+                    pass
+        self._check_sizes(filter(self._held.__contains__, doubtful))
 
     def _hold(self, name: str, generation: int = 0) -> None:
         self._held.add(name, generation)
@@ -96,10 +101,10 @@ class Store:
         with self._lock:
             samples = self._held.oldest()
         if not all(map(self._has_its_size, samples)):
-            self._check_sizes()
+            self._check_sizes(self.names())
 
-    def _check_sizes(self) -> None:
-        for name in self.names():
+    def _check_sizes(self, names: Iterable[str]) -> None:
+        for name in names:
             if not self._has_its_size(name):
                 self._note_damage(name)
 
