@@ -105,6 +105,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Noticing a host that has ended](refused-hosts.md)
 - [Standbys](standbys.md)
 - [Replacing a node in place](replacing-a-node.md)
+- [A slow ledger deposes nobody](a-slow-ledger-deposes-nobody.md)
 - [Reading the rows last](rows-last.md)
 - [Shares of shards](shares-of-shards.md)
 - [Starved hosts, and clients in an outage](starved-hosts.md)

@@ -339,6 +339,7 @@ class Host:
                 self._forwarder.on_chase(address, message)
             case rq.Chased():
                 self._forwarder.on_chased(address, message)
+                self._peers.monitor.on_answer(address)
             case Copying():
                 self._follower.on_copying(address, message)
             case Copied():

@@ -25,6 +25,11 @@ One may have been written just before its end."""
 QUIET_S, QUIET_BEATS_S = 0.75, 0.35
 """A standby hears from an owner ten times a second, so it knows better when a silence began. It
 gives that host up after the first of these, if the ledger shows no heartbeat for the second."""
+SLOW_BEAT_S, SLOW_FOR_S, SLOW_SUSPECT_S = 0.15, 10.0, 8.0
+"""A call to the ledger is first given up after twice the first of these. So if two of a host's own
+heartbeats have taken that long within the second, another's may be failing for no fault of its
+own. While that host still answers, it gets the third. See journal/a-slow-ledger-deposes-nobody.md.
+"""
 LOOK_S = 0.05
 """How often a standby looks whether an owner's port has closed."""
 CONFIRMED_S = 2.0
@@ -113,7 +118,11 @@ class HeartbeatMonitor:
         self._overload = OverloadDetector()
         self._words_s: dict[str, float] = {}
         """When each owner that this host stands by for was last heard directly, by incarnation."""
+        self._answered_s: dict[str, float] = {}
+        """When each host, by address, last answered this one directly."""
+        self._slow_beats_s = deque([-inf] * 2, maxlen=2)
         self._looked_s = -inf
+        """When the last heartbeat that was answered had been sent."""
         self._confirmed_s = -1e9
         self._gaps_s = deque([0.0], maxlen=3)
         """Between the ledger's latest answers."""
@@ -145,6 +154,9 @@ class HeartbeatMonitor:
             self._words_s[incarnation] = self._now()
         else:
             self._words_s.pop(incarnation, None)
+
+    def on_answer(self, address: str) -> None:
+        self._answered_s[address] = self._now()
 
     def next_look_s(self) -> float:
         """When to ask again whether a heartbeat is due. If that is now or earlier, one is."""
@@ -180,18 +192,21 @@ class HeartbeatMonitor:
             # The others are probably stalled too, so their silence means nothing yet.
             for watch in self.watches.values():
                 watch.silent_s = 0.0
+            self._slow_beats_s.append(self._now())
             raise
+        if self._now() > asked_s + SLOW_BEAT_S:
+            self._slow_beats_s.append(self._now())
         self.count += 1  # only now, so that a host which hears no answers looks dead
         self._last_sent = (asked_s, cpu_s)
         self._overload.on_heartbeat(gap_s)
-        self._observe(reply.reads[0])
+        self._observe(reply.reads[0], asked_s)
         self._gaps_s.append(min(self.silent_s, CONFIRMED_S))
         self.lapses += not self.confirmed
         self._confirmed_s, self.full = self._now(), False
         return reply.reads[1:]
 
-    def _observe(self, heartbeats: Items) -> None:
-        now = self._looked_s = self._now()
+    def _observe(self, heartbeats: Items, asked_s: float) -> None:
+        now, self._looked_s = self._now(), asked_s
         gap_s = self.silent_s
         if self.hosts and self._overload.overloaded:
             self.detector.heard_after(gap_s, now)  # what slowed our heartbeat may slow theirs
@@ -221,6 +236,7 @@ class HeartbeatMonitor:
                 self.hosts[heartbeat.incarnation] = heartbeat
                 watch.fit_s = now if heartbeat.fit else watch.fit_s
         self._words_s = {name: s for name, s in self._words_s.items() if name in self.hosts}
+        self._answered_s = {it: s for it, s in self._answered_s.items() if now < s + SUSPECT_S}
 
     def _has_ended(self, heartbeat: Heartbeat) -> bool:
         """It was writing to this host a moment ago, and now its port is closed."""
@@ -236,7 +252,11 @@ class HeartbeatMonitor:
         """How long a host may be silent. One that was prompt until then is absent, not slow."""
         if self._ctx.endpoint.refused(watch.heartbeat.address):
             return HEARTBEAT_S / 2 if watch.beats_while_refused < REFUSED_BEATS_MAX else SUSPECT_S
+        answers = now < self._answered_s.get(watch.heartbeat.address, -inf) + SUSPECT_S
+        if answers and now < self._slow_beats_s[0] + SLOW_FOR_S:
+            return SLOW_SUSPECT_S
         if self._may_be_starved(watch.heartbeat):
             return self.detector.limit_s(now)
-        is_quiet = now >= self._words_s.get(watch.heartbeat.incarnation, inf) + QUIET_S
+        # The ledger's answer may have been held up with the owner's words, and be as old as they.
+        is_quiet = self._looked_s >= self._words_s.get(watch.heartbeat.incarnation, inf) + QUIET_S
         return QUIET_BEATS_S if is_quiet else SUSPECT_S
