@@ -12,6 +12,7 @@ import pytest
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 
 import stoker
+from stoker.integrations.chats import Conversations
 from stoker.testing import tool_call
 from stoker.workflow.encoding import values
 from tests.integrations.app import FRAMEWORKS, Sdk, Verdict, app
@@ -87,6 +88,22 @@ def test_a_history_may_be_larger_than_any_other_value(play, kind, monkeypatch):
     for letter in "abcd":
         session.send(letter * 9000)
     assert [answer for _, answer in session.events] == ["2", "4", "6", "8"]
+
+
+def test_a_restart_stores_the_text_of_a_history_once(play, kind, monkeypatch):
+    sizes, carry = [], Conversations.carry
+
+    def weighing(self, ended):
+        sizes.append(len((ended := carry(self, ended)).value))
+        return ended
+
+    monkeypatch.setattr(Conversations, "carry", weighing)
+    session = play(kind, restarting(kind), lambda request: str(len(request.messages)))
+    texts = [f'{letter} "é"\\\n' * 2000 for letter in "abc"]
+    for text in texts:
+        session.send(text)
+    asked = [each["content"] for each in session.requests[-1].messages if each["role"] == "user"]
+    assert asked == texts and len(sizes) >= 3 and max(sizes) < 5000
 
 
 def test_conversations_side_by_side_each_keep_a_chat(play, kind):

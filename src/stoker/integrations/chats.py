@@ -11,9 +11,10 @@ from stoker.integrations.carrying import replies_in, sample_held, sample_of
 from stoker.integrations.replies import Replies, gist
 from stoker.limits import PASSED_CHATS_BYTES_MAX
 from stoker.protocol.outcomes import Timing
-from stoker.workflow.calls import CONVERSATIONS, RunEnded
+from stoker.workflow.calls import CONVERSATIONS, QUOTED, RunEnded
 from stoker.workflow.chats import Chat, Model
 from stoker.workflow.encoding.holes import chats_among
+from stoker.workflow.encoding.quoting import quote
 from stoker.workflow.messages import Message, Reply
 from stoker.workflow.replay.run import current
 from stoker.workflow.rewording import INSTRUCTING, prompt_of
@@ -178,5 +179,10 @@ class Conversations:
             return ended
         packed = [chat._refer() for chat in chosen[:IDLE_CHATS_MAX][::-1]]
         fields: dict[str, Any] = msgspec.json.decode(ended.value, type=dict[str, msgspec.Raw])
+        chats = chats_among(packed, "a restart")
+        quoted = quote(fields, {each.key: each.state.transcript.messages for each in chats})
+        if quoted.fields:
+            fields = {name: it for name, it in fields.items() if name not in quoted.fields}
+            fields[QUOTED] = quoted
         value = msgspec.json.encode(fields | {CONVERSATIONS: [*map(msgspec.Raw, packed)]})
-        return ended._replace(value=value, chats=ended.chats + chats_among(packed, "a restart"))
+        return ended._replace(value=value, chats=ended.chats + chats)

@@ -26,6 +26,8 @@ UNREAD = "$unread"
 """A key beside a restart's arguments. It holds committed messages that nobody read."""
 CONVERSATIONS = "$conversations"
 """A key beside a restart's arguments. It names the chats that a framework's history continues."""
+QUOTED = "$quoted"
+"""A key beside a restart's arguments. It holds those of them that quote such a chat."""
 HAS_FALLBACK = "$has_fallback"
 """An option by which an integration sets `Call.has_fallback`. It is no part of the request."""
 OUTAGES = ("BrokenStream", "EngineDown", "EngineError", "Overloaded", "Timeout", "Unauthorized")

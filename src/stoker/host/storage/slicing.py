@@ -58,7 +58,7 @@ def slices(values: Iterable[T], weigh: Callable[[T], int]) -> Iterator[tuple[lis
         yield run, size
 
 
-def _weigh_bytes(value: bytes | Raw) -> int:
+def _weigh_bytes(value: bytes | memoryview | Raw) -> int:
     return RECORD_BYTES + len(value)
 
 
@@ -143,6 +143,15 @@ def _decoding(array: bytearray | Raw, kind: Any) -> Sliced[list[Any]]:
     return values
 
 
+def _decoding_bytes(array: Raw) -> Sliced[list[bytes]]:
+    """As `_decoding`, with one copy in place of two."""
+    values: list[bytes] = []
+    for run, size in slices(packing.decode(array, list[memoryview]), _weigh_bytes):
+        values += map(bytes, run)
+        yield size
+    return values
+
+
 def decoding_records(data: bytearray) -> Sliced[list[Record]]:
     if len(data) <= packing.SLICE_BYTES:
         return packing.decode(data, list[Record])
@@ -161,7 +170,7 @@ def decoding_history(data: bytearray) -> Sliced[History]:
     for agent, (chats, size, lists) in packing.decode(carried, outlines).items() if carried else ():
         history.carried[agent] = each = Carried(chats, size, [])
         for pieces in lists:
-            each.lists.append((yield from _decoding(pieces, bytes)))
+            each.lists.append((yield from _decoding_bytes(pieces)))
     by_agent = packing.decode(journals, dict[str, Raw])
     yield packing.SLICE_BYTES
     for agent, journal in by_agent.items():
