@@ -5,10 +5,11 @@
 Work arrives at a rate that rises, whatever the cluster says, and a refused session is given up.
 Sessions' sizes follow a power law. A third of the ids hash to a few of the shards.
 
-memory  Three hosts may have 400 MB each. A session reads 0.5 to 8 MB, works for 25 s, and rests.
-        Two hosts are killed half-way, and return 20 s later. The script stands in for the kernel:
+memory  Four hosts may have 400 MB each. A session reads 0.5 to 8 MB, works for 25 s, and rests.
+        Three are killed after 90 s, and return 20 s later. The script stands in for the kernel:
         it kills a host that passes its limit with its workers, and starts it again.
-growth  The same with no fault, but a session begins small, and reads its bytes after 15 s.
+growth  The same with no fault. The sessions were admitted while idle, and a turn reads its bytes
+        only after 15 s.
 load    Two hosts and their workers share one core, or have `--cores` between them. A session has
         2 to 40 agents of 8 calls of 2 s.
 turns   The same, but the sessions were admitted while idle, so a host cannot refuse their turns.
@@ -39,9 +40,9 @@ from stoker.config import ClusterConfig, InstanceConfig
 from stoker.protocol.sharding import shard_of
 
 MEMORY_BYTES, PIECE_BYTES, SHARDS = 400_000_000, 250_000, 48
-RUN_S, DRAIN_S, WINDOW_S, CALL_S = 120, 120, 15, 2.0
+RUN_S, DRAIN_S, WINDOW_S, CALL_S = 120, 400, 15, 2.0
 OF_MEMORY = "memory", "growth"
-LAST_RATE = {"memory": 12.0, "growth": 12.0, "load": 60.0, "turns": 60.0}
+LAST_RATE = {"memory": 16.0, "growth": 20.0, "load": 60.0, "turns": 60.0}
 """Turns a second at the end."""
 
 app = stoker.App("cliff")
@@ -93,7 +94,7 @@ class Run:
         return int((time.monotonic() - self.began) / WINDOW_S)
 
     async def open(self, key: int, id: str, size: int) -> stoker.AsyncSession:
-        shapes = {"memory": (size, 1, 12, 0), "growth": (size, 1, 5, 15)}
+        shapes = {"memory": (size, 1, 12, 0), "growth": (size, 1, 12, 15)}
         shape = shapes.get(self.case, (0, size, 8, 0))
         args = dict(zip(("pieces", "agents", "calls", "grows_after_s"), shape, strict=True))
         return await self.client.open("assistant", {"key": key, **args}, id=id, wait=False)
@@ -165,8 +166,8 @@ class Run:
                     self.cluster.start(host)
             await asyncio.sleep(0.5)
 
-    async def lose_two(self) -> None:
-        await asyncio.sleep(RUN_S / 2)
+    async def lose_most(self) -> None:
+        await asyncio.sleep(90)
         for host in self.hosts[1:]:
             self.cluster.kill(host)
         await asyncio.sleep(20)
@@ -200,7 +201,7 @@ async def main(given: argparse.Namespace) -> None:
         base = ClusterConfig(app=__file__, data=data, shards=SHARDS, policy="blind")
         boxes = range(2 * given.cores)
         groups = [[InstanceConfig(name=f"box-{n}", slots=8000)] for n in boxes]
-        config = plan(base, groups, hosts=3 if is_memory else 2, globals=0, members=1)
+        config = plan(base, groups, hosts=4 if is_memory else 2, globals=0, members=1)
         hosts, launches = [node for node in config.nodes if node.role == "host"], {}
         for number, node in enumerate(hosts):
             if is_memory:
@@ -217,10 +218,10 @@ async def main(given: argparse.Namespace) -> None:
             await asyncio.sleep(5)
             run = Run(cluster, client, given.case)
             turns = run.draw(Random(given.seed), given.rate or LAST_RATE[given.case])
-            if given.case == "turns":
+            if given.case in ("growth", "turns"):
                 await run.open_idle(turns)
             run.began = time.monotonic()
-            beside = {"memory": [run.enforce, run.lose_two], "growth": [run.enforce]}
+            beside = {"memory": [run.enforce, run.lose_most], "growth": [run.enforce]}
             tasks = [asyncio.create_task(it()) for it in beside.get(given.case, [])]
             tasks.append(asyncio.create_task(run.watch_shards()))
             await run.arrive(turns)

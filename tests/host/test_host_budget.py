@@ -1,6 +1,7 @@
 """A host keeps within its memory and its load, with room for what it may inherit."""
 
 import asyncio
+from collections import Counter
 from itertools import count
 
 import pytest
@@ -107,6 +108,44 @@ async def test_the_heir_of_two_hosts_keeps_within_its_memory(c, others_return):
     assert c.fullest < 0.9
 
 
+async def overfill(c):
+    await begin(c)
+    sessions = await fill(c, 100)
+    c.kill("host-0")
+    c.kill("host-1")
+    await asyncio.sleep(10)
+    return sessions
+
+
+@simulated(hosts=3, policy="blind", shards=18)
+async def test_busy_sessions_in_memory_keep_no_others_out(c):
+    sessions, turns = await overfill(c), Counter()
+
+    async def keep_busy(session):
+        handle = c.client(timeout_s=None).session(session.id)
+        while True:
+            while (await handle.status()).state == "working":  # noqa: ASYNC110
+                await asyncio.sleep(1)
+            turns[session] += await turn(handle, 10.0) == 10.0
+
+    tasks = [asyncio.create_task(keep_busy(each)) for each in sessions]
+    await asyncio.sleep(220)
+    assert not any(task.done() for task in tasks) and c.fullest < 0.95
+    assert min(turns[each] for each in sessions) >= 2, sorted(turns.values())
+    for task in tasks:
+        task.cancel()
+
+
+@simulated(hosts=3, policy="blind", shards=18)
+async def test_a_session_that_waits_for_memory_is_counted_and_can_be_closed(c):
+    sessions, heir = await overfill(c), c.hosts["host-2"]
+    held = [id for shard in heir._rt.shards.values() for id in shard.backlog.unfetched]
+    assert any(f"so {len(held)} of its sessions wait" in text for text in heir.stats().warnings)
+    async with asyncio.timeout(2):
+        last = next(each for each in reversed(sessions) if any(each.id in id for id in held))
+        assert (await last.close()).state == "closed"
+
+
 @simulated(hosts=1, policy="blind")
 async def test_a_crowd_that_wakes_takes_turns_in_memory(c):
     await begin(c)
@@ -132,7 +171,7 @@ async def test_turns_that_grow_take_turns_and_all_end(c):
     await begin(c)
     sessions = [await c.user.open("grows") for _ in range(36)]
     assert await asyncio.gather(*(turn(each, 40) for each in sessions)) == [SIZE] * 36
-    assert budget.SPENT < c.fullest < 1 and c.counters()["turns_held_by_host"]
+    assert budget.SPENT < c.fullest < 1 and c.counters()["rations_given"]
 
 
 @pytest.mark.parametrize(("bytes_for_each", "size"), [(222, SIZE), (1, MEMORY)])
@@ -143,8 +182,7 @@ async def test_a_host_that_is_nearly_empty_lets_a_large_session_wake(c, bytes_fo
     await asyncio.sleep(3)
     rt = c.hosts["host-0"]._rt
     rt.budget._bytes_for_each = bytes_for_each
-    async with rt.budget.room_for(size):
-        assert rt.budget._loading <= 2 * MEMORY and not c.counters()["loads_held_for_memory"]
+    assert rt.budget.reserve(size).done() and rt.budget._loading <= 2 * MEMORY
 
 
 @simulated(hosts=4, policy="blind", shards=32)

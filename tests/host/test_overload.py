@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from math import inf
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -12,15 +13,16 @@ from stoker.errors import Refused
 from stoker.host.core.line import Line
 from stoker.host.core.state import AgentTree
 from stoker.host.execution.local import LocalExecutor
-from stoker.host.serving.overload import RETRIES_PER_S, SESSIONS_MIN, ConcurrencyLimit
+from stoker.host.serving.overload import RETRIES_PER_S, SESSIONS_MIN, ConcurrencyLimit, Work
 from stoker.protocol import requests as rq
 from tests.host.rig import crash_hosts, simulated, turn
 
 
-def limit_after(lates_s, sessions):
+def limit_after(lates_s, sessions, steps_per_s=1000, under_way=0):
     limit, now = ConcurrencyLimit(dict.fromkeys(range(sessions), SimpleNamespace(tenant="a"))), 0
     for late_s in lates_s:
-        limit.on_tick(late_s, False, now := now + 0.1 + late_s)
+        now += 0.1 + late_s
+        limit.on_tick(late_s, False, now, Work(0, under_way, int(steps_per_s * now)))
     return limit
 
 
@@ -51,10 +53,12 @@ def test_those_refused_come_back_at_a_bounded_rate():
 
 
 def test_wide_turns_are_limited_to_fewer_than_new_sessions_are():
-    limit = limit_after([], 200)
-    for tick in range(10):
-        limit.on_tick(0.15, False, tick, steps=8000)
+    limit = limit_after([0.15] * 20, 200, under_way=8000)
     assert limit.limit == 190 and not limit.admit("a", 100)
+
+
+def test_turns_that_only_wait_are_not_blamed_for_a_lag():
+    assert limit_after([0.15] * 20, 1000, steps_per_s=5).limit == inf
 
 
 @pytest.fixture
@@ -100,7 +104,7 @@ async def test_admitted_sessions_go_on_while_new_ones_are_refused(c, small_limit
 
 @pytest.mark.parametrize("loses_host", [False, True])
 @simulated(hosts=1, policy="blind")
-async def test_turns_wait_in_line_until_running_ones_end(c, small_limits, loses_host):
+async def test_turns_wait_in_line_and_go_on_in_order(c, small_limits, loses_host):
     sessions, ended = await fall_behind(c, small_limits), []
 
     async def take(session):
@@ -110,16 +114,16 @@ async def test_turns_wait_in_line_until_running_ones_end(c, small_limits, loses_
         for session in sessions:
             group.create_task(take(session))
             await asyncio.sleep(0.1)
-        await asyncio.sleep(20)
+        await asyncio.sleep(6.5)
         (host,) = c.hosts.values()
-        assert not ended and host.stats().gauge.turns_in_line == 8
-        assert any("8 of its turns wait" in text for text in host.stats().warnings)
+        assert not ended and host.stats().gauge.turns_in_line == 5
+        assert any("5 of its turns wait" in text for text in host.stats().warnings)
         if loses_host:
             await crash_hosts(c)
     assert loses_host or ended == [(10.0, each) for each in sessions]
     assert len(ended) == 8 and not any(host._rt.state.turns_in_line for host in c.hosts.values())
     if not loses_host:
-        assert max(it.gated_s for it in (await sessions[0].timeline()).turn.futures) > 60
+        assert max(it.gated_s for it in (await sessions[-1].timeline()).turn.futures) > 14
 
 
 @simulated(hosts=1, policy="blind")
@@ -137,7 +141,7 @@ async def test_a_turn_in_line_can_be_cancelled_or_closed(c, small_limits):
 
 def test_a_crowd_in_line_keeps_no_other_tenant_waiting():
     state = SimpleNamespace(working={}, turns_in_line=0, counters=Counter(), stirred={}, now=1.0)
-    (line := Line(state)).limit(10, is_strict=False)
+    (line := Line(state)).limit(10)
 
     def begin(tenant):
         session = Mock(tenant=tenant, tree=AgentTree(), clean_up_limit=0, is_gateway=False)

@@ -3,23 +3,21 @@
 It puts resting sessions out sooner, hands shards on, and refuses new sessions. Those three count
 what it would inherit from a lost host. Only when its own memory is nearly spent does a session that
 has been admitted wait: first to come into memory, whether it wakes or is inherited, and then to
-start its next step.
+grow.
 """
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 
 from msgspec.structs import replace
 
 from stoker.context import NodeContext
-from stoker.errors import Unavailable
 from stoker.host.budget.holdings import AGENT_BYTES, SESSION_BYTES, InUse, Weights, weigh
 from stoker.host.budget.meter import Meter, Reading
 from stoker.host.budget.sharing import Peer, Share, inheritance
-from stoker.host.core.events import TurnsLimited
+from stoker.host.core.events import MemoryReviewed
 from stoker.host.core.state import HostState, SessionState
 from stoker.protocol.gauge import Gauge
 
@@ -38,12 +36,14 @@ load refuses nobody."""
 LOAD_REVIEWS = 5
 """The load is a mean over about this many."""
 WAIT_S_MAX = 10.0
+"""A request is refused after this long. Its session keeps its place."""
 COPIES_MIN, COPIES_MAX = 2.0, 3.0
 """A session that is being loaded takes about so many times its weight. A host that has measured
 more or less has few sessions to go by."""
 NO_MEMORY = "the session's host has no memory to spare until some of its turns have ended"
 SHORT = "{} needs {:.0%} of its memory, with what it may inherit, so it refuses new sessions."
-IN_LINE = "{} is short of {}, so {} of its turns wait for others to end. Add hosts."
+SPENT_MEMORY = "{} is out of memory, so {} of its sessions wait for turns to end. Add hosts."
+IN_LINE = "{} is short of CPU, so {} of its turns wait for others to end. Add hosts."
 
 
 class Room(asyncio.Future[None]):
@@ -60,7 +60,7 @@ class Budget:
         ctx: NodeContext,
         state: HostState,
         meter: Meter | None,
-        tell: Callable[[TurnsLimited], None],
+        tell: Callable[[MemoryReviewed], None],
     ) -> None:
         self.gauge = Gauge(ctx.node.memory_bytes)
         self.share = Share()
@@ -70,8 +70,7 @@ class Budget:
         """Gives the sessions that it keeps as a standby."""
         self.lag_s: Callable[[], float] = float
         self._ctx, self._state, self._meter, self._tell = ctx, state, meter, tell
-        self._turns_by_memory = self._turns_by_load = inf
-        self._reviews = 0
+        self._reviews, self._is_rationing = 0, False
         self._now = asyncio.get_running_loop().time
         self._in_use: InUse | None = None
         self._bytes_for_each = 1.0
@@ -105,14 +104,29 @@ class Budget:
 
     def rest_s(self, usual_s: float) -> float:
         """For how long a session that has nothing to do may stay in memory."""
+        if self.is_awaited:
+            return min(REST_S_MIN, usual_s)
         left = (PUT_OUT_ALL - self.gauge.memory) / (PUT_OUT_ALL - PUT_OUT_FROM)
         return min(max(left * usual_s, REST_S_MIN), usual_s)
 
+    def _copies(self) -> float:
+        return min(max(self._bytes_for_each, COPIES_MIN), COPIES_MAX) if self._meter else 1
+
+    @property
+    def is_awaited(self) -> bool:
+        """Some session waits for room."""
+        return any(not room.done() for room in self._waiting)
+
+    def hurry(self, room: Room) -> None:
+        """It is for a session that is to be ended, so it may use the last of the memory."""
+        if not room.done() and self._own_share(room.size) <= FULL:
+            self._loading += room.size
+            room.set_result(None)
+
     def reserve(self, weight: int) -> Room:
         """Rooms are given in the order of asking. Each must be released, given or not."""
-        copies = min(max(self._bytes_for_each, COPIES_MIN), COPIES_MAX) if self._meter else 1
         room = Room()
-        room.size = int((SESSION_BYTES + AGENT_BYTES + weight) * copies)
+        room.size = int((SESSION_BYTES + AGENT_BYTES + weight) * self._copies())
         self._waiting.append(room)
         self._let_in()
         self._ctx.counters["loads_held_for_memory"] += not room.done()
@@ -120,22 +134,9 @@ class Budget:
 
     def release(self, room: Room) -> None:
         """Its session is in memory, where the next review weighs it, or is no longer wanted."""
-        if not room.cancel():
+        if not (room.cancel() or room.cancelled()):
             self._loading -= room.size
             self._promised += room.size
-
-    @asynccontextmanager
-    async def room_for(self, weight: int) -> AsyncIterator[None]:
-        """For as long as a session is being loaded. Raises `Unavailable` after a while."""
-        room = self.reserve(weight)
-        try:
-            if not room.done():
-                await asyncio.wait([room], timeout=WAIT_S_MAX)
-            if not room.done():
-                raise Unavailable(NO_MEMORY)
-            yield
-        finally:
-            self.release(room)
 
     def _fits(self, size: int) -> bool:
         """One that is too large by itself goes in alone, once no wait would make much room."""
@@ -198,32 +199,23 @@ class Budget:
         load = gauge.load + gauge.inherits_load
         is_near = load > LOAD_MAX / 2 and self.lag_s() >= LAG_S_MIN
         self.sessions_by_load = self._working * LOAD_MAX / load if is_near else inf
-        self._ctx.warnings.pop("memory", None)
-        if needs > REFUSE_FROM:
-            self._ctx.warnings["memory"] = SHORT.format(self._ctx.node.name, needs)
         self._let_in()
-        self._review_turns()
+        self._ration()
+        waiting = sum(not room.done() for room in self._waiting) + self._state.turns_rationed
+        self._warn("memory", SHORT, needs * (needs > REFUSE_FROM))
+        self._warn("no memory", SPENT_MEMORY, waiting)
+        self._warn("turns", IN_LINE, in_line)
 
-    def limit_turns(self, by_load: float) -> None:
-        self._turns_by_load = by_load
-        self._tell(TurnsLimited(min(by_load, self._turns_by_memory), is_strict=False))
+    def _ration(self) -> None:
+        if (share := self._own_share()) > SPENT or self._is_rationing:
+            self._is_rationing = share > SPENT or self._state.turns_rationed > 0
+            room = (FULL - share) * self.gauge.memory_limit / self._copies()
+            self._tell(MemoryReviewed(room, share > SPENT))
 
-    def _review_turns(self) -> None:
-        """Working sessions grow. From `SPENT` on ever fewer may, so that some end and make room.
-        The count falls steeply, or all would grow a little and none would end."""
-        state, gauge, warnings = self._state, self.gauge, self._ctx.warnings
-        left = (FULL - gauge.share_of_memory(gauge.memory_used)) / (FULL - SPENT)
-        if is_short := left < 1:
-            self._turns_by_memory = max(left**3 * len(state.working), 1)
-            most = min(self._turns_by_memory, self._turns_by_load)
-            self._tell(TurnsLimited(most, is_strict=True))
-        elif self._turns_by_memory < inf:
-            self._turns_by_memory = inf
-            self.limit_turns(self._turns_by_load)
-        warnings.pop("turns", None)
-        if count := state.turns_in_line:
-            scarce = "memory" if is_short else "CPU"
-            warnings["turns"] = IN_LINE.format(self._ctx.node.name, scarce, count)
+    def _warn(self, topic: str, text: str, figure: float) -> None:
+        self._ctx.warnings.pop(topic, None)
+        if figure:
+            self._ctx.warnings[topic] = text.format(self._ctx.node.name, figure)
 
     def _fitting(self, needs: float) -> float:
         """How many working sessions would take that share of its memory to `REFUSE_FROM`, if the

@@ -72,6 +72,8 @@ class Backlog:
         self.sessions: dict[str, Stored] = {}
         self.unfetched: dict[str, str] = {}
         """Why each of those that cannot be fetched for now cannot: its blobs, or no memory."""
+        self.hurries: dict[str, Callable[[], None]] = {}
+        """For each that waits for memory: a way to ask that it go first."""
         self.begun: set[str] = set()
         """The sessions that are in memory by now, but may have agents whose replay was put off."""
         self._heard: dict[str, Heard] = {}

@@ -250,7 +250,7 @@ class CallHandler:
                 del tree.held[pool]
 
     def _room(self, tree: AgentTree, pool: str) -> int:
-        if tree.in_line:
+        if tree.in_line or (tree.size_max and tree.is_over_ration):
             return 0
         slots = 0 if tree.narrowed and pool == SANDBOX_POOL else self._state.fleet.slots[pool]
         return slots + STEPS_BEYOND_SLOTS - tree.in_flight[pool]
@@ -274,7 +274,7 @@ class CallHandler:
 
     def offer(self, tree: AgentTree, future: FutureState) -> None:
         """Start a model's or a tool's call, or hold it until its pool has room."""
-        if tree.steps >= STEPS_BEYOND_SLOTS or tree.held or tree.in_line:
+        if tree.steps >= STEPS_BEYOND_SLOTS or tree.held or tree.in_line or tree.size_max:
             call = future.call
             pool = SANDBOX_POOL if call.chat is None else call.name
             running = tree.heard is not None and future.owner.key(".", call.index) in tree.heard

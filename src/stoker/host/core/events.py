@@ -263,8 +263,13 @@ class TurnsLimited(Struct):
     """So many turns may run, and the others wait in line."""
 
     most: float
-    is_strict: bool
-    """It also holds those that have begun."""
+
+
+class MemoryReviewed(Struct):
+    """As `Rations.review` takes it."""
+
+    room: float
+    is_short: bool
 
 
 # Time
@@ -310,6 +315,6 @@ Event = (
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused
-    | TurnsLimited | Tick | TimeUp | Flush
+    | TurnsLimited | MemoryReviewed | Tick | TimeUp | Flush
     | DirectCalled | CallerLeft
 )  # fmt: skip

@@ -1,4 +1,4 @@
-"""The turns that wait because their host is short of CPU or memory.
+"""The turns that wait because their host is short of CPU.
 
 A turn in the line has its message and runs its agents, but starts no step. So the turns that are
 running stay prompt, and end. See journal/host-budget.md.
@@ -11,7 +11,8 @@ from stoker.host.core.state import HostState, SessionState
 
 MODEST_EXTRA = 1.25
 """Modest tenants pass the line until so many times the limit run. There may be thousands."""
-EXTRA_EVERY_S = 5.0
+STILL_S_MAX = 2.0
+"""The line moves by one at least this often, since the running turns may last for hours."""
 
 
 def is_modest(own: int, tenants: int, count: int) -> bool:
@@ -24,7 +25,7 @@ class Line:
 
     def __init__(self, state: HostState) -> None:
         self._state = state
-        self._most, self._extra_s = inf, -inf
+        self._most, self._moved_s = inf, -inf
         self._waiting = OrderedDict[str, OrderedDict[SessionState, None]]()
         self._running = Counter[str]()
 
@@ -37,7 +38,7 @@ class Line:
         others, tenant, running = self._count - 1, session.tenant, self._running
         heard = session.tree and session.tree.heard
         is_running = bool(heard and (heard.holders or heard.results))
-        must_wait = others >= self._most and not (is_running or _is_exempt(session))
+        must_wait = others >= self._most and not (is_running or session.is_gateway)
         if must_wait and others < MODEST_EXTRA * self._most:
             must_wait = not is_modest(running[tenant], len(running), others)
         running[tenant] += 1
@@ -50,11 +51,9 @@ class Line:
         if self._waiting:
             self._fill()
 
-    def limit(self, most: float, is_strict: bool) -> None:
-        """If it `is_strict`, it also stops running turns, and each tenant's oldest go on."""
+    def limit(self, most: float) -> None:
+        """It must be told again and again while any turn waits."""
         self._most = most
-        if is_strict:
-            self._keep_oldest()
         self._fill()
 
     def let_in(self, session: SessionState) -> None:
@@ -70,10 +69,12 @@ class Line:
         state.stirred[session] = None
 
     def _hold(self, session: SessionState) -> None:
-        if (tree := session.tree) is None or tree.in_line:
+        if (tree := session.tree) is None:
             return
+        if not self._waiting:
+            self._moved_s = self._state.now
         self._waiting.setdefault(session.tenant, OrderedDict())[session] = None
-        self._state.counters["turns_held_by_host"] += not tree.let_in_s
+        self._state.counters["turns_held_by_host"] += 1
         tree.in_line = True
         self._state.turns_in_line += 1
         self._count_running(session.tenant, -1)
@@ -84,29 +85,9 @@ class Line:
             del self._running[tenant]
 
     def _fill(self) -> None:
-        while self._waiting and self._count < self._most:
+        now = self._state.now
+        while self._waiting and (self._count < self._most or now > self._moved_s + STILL_S_MAX):
+            self._moved_s = now
             tenant, queue = next(iter(self._waiting.items()))
             self._waiting.move_to_end(tenant)
             self.let_in(next(iter(queue)))
-
-    def _keep_oldest(self) -> None:
-        """Now and then one more goes on for a moment, since the oldest may be waiting for it."""
-        seen, ranks = Counter[str](), dict[SessionState, int]()
-        for session in self._state.working.values():
-            if not _is_exempt(session):
-                ranks[session] = seen[session.tenant]
-                seen[session.tenant] += 1
-        order = sorted(ranks, key=ranks.__getitem__)
-        oldest, rest = order[: int(self._most)], order[int(self._most) :]
-        if rest and self._state.now >= self._extra_s:
-            self._extra_s = self._state.now + EXTRA_EVERY_S
-            oldest.append(rest.pop(self._state.rng.randrange(len(rest))))
-        for session in oldest:
-            self.let_in(session)
-        for session in rest:
-            self._hold(session)
-
-
-def _is_exempt(session: SessionState) -> bool:
-    """A clean-up frees what its session holds, and a gateway's client holds a connection."""
-    return bool(session.clean_up_limit) or session.is_gateway

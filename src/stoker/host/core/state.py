@@ -138,8 +138,10 @@ class AgentTree:
     steps: int = 0
     in_line: bool = False
     """Its host has no room for its turn, so its steps are `held`."""
+    size_max: int = 0
+    """Unless 0, its host is short of memory, and this is its session's ration."""
     let_in_s: float = 0.0
-    """When it last left that line."""
+    """When it last left the line, or got a larger ration."""
     narrowed: bool = False
     """Its tool calls are so brief that it may have only a few in flight."""
     receivers: deque[FutureState] = field(default_factory=deque)
@@ -195,6 +197,10 @@ class AgentTree:
         return bool(self.steps or self.unfed or self.dormant or self.pinning) or any(
             (self.todo, self.held, self.paused, self.withheld, self.ends, self.unlaunched)
         )
+
+    @property
+    def is_over_ration(self) -> bool:
+        return 0 < self.size_max < self.live[ROOT].session.history.size
 
     @property
     def calls_waiting(self) -> int:
@@ -612,7 +618,8 @@ class HostState:
     working: dict[str, SessionState] = field(default_factory=dict)
     """Sessions in a turn, by uid."""
     turns_in_line: int = 0
-    """How many of those wait for room on this host."""
+    turns_rationed: int = 0
+    """How many of those wait for CPU on this host, and for memory."""
     bound: dict[str, SessionState] = field(default_factory=dict)
     """Sessions that have a binding, by uid."""
     steps: dict[str, StepState] = field(default_factory=dict)

@@ -4,6 +4,7 @@ from collections import OrderedDict
 
 from stoker.host.core.effects import Outbox, TurnEnded
 from stoker.host.core.line import Line
+from stoker.host.core.rations import Rations
 from stoker.host.core.state import AgentState, HostState, SessionState
 from stoker.host.core.timelines import Timelines
 from stoker.policy.interface import AgentInfo, TurnInfo
@@ -15,7 +16,7 @@ UNLOADED_MAX = 65_536
 class Turns:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self.timelines = Timelines(state, outbox)
-        self.line = Line(state)
+        self.line, self.rations = Line(state), Rations(state)
         self._state = state
         self._outbox = outbox
         self._unloaded: OrderedDict[str, dict[str, str]] = OrderedDict()
@@ -38,6 +39,7 @@ class Turns:
             )  # fmt: skip
             state.working[session.uid] = session
             self.line.on_began(session)
+            self.rations.on_began(session)
             state.policy.turn_began(session.turn, now)
         return session.turn
 

@@ -4,8 +4,9 @@ import hmac
 from collections import OrderedDict
 
 from stoker.errors import Refused
+from stoker.host.core.events import TurnsLimited
 from stoker.host.runtime import Runtime
-from stoker.host.serving.overload import SESSIONS_MIN, ConcurrencyLimit
+from stoker.host.serving.overload import SESSIONS_MIN, ConcurrencyLimit, Work
 from stoker.host.storage.quotas import Quotas
 from stoker.limits import RETRY_AFTER_MAX_S
 
@@ -29,10 +30,11 @@ class AdmissionControl:
 
     def on_tick(self, late_s: float) -> None:
         rt, concurrency = self._rt, self.concurrency
-        before, under_way = concurrency.limit, (rt.state.turns_in_line, len(rt.state.steps))
-        concurrency.on_tick(late_s, rt.executor.is_behind(), rt.now(), *under_way)
-        if concurrency.limit != before:
-            rt.budget.limit_turns(concurrency.limit)
+        work = Work(rt.state.turns_in_line, len(rt.state.steps), rt.counters["steps"])
+        before = concurrency.limit
+        concurrency.on_tick(late_s, rt.executor.is_behind(), rt.now(), work)
+        if concurrency.limit != before or work.turns_in_line:
+            rt.handle(TurnsLimited(concurrency.limit))
 
     def admit(
         self,
@@ -51,7 +53,7 @@ class AdmissionControl:
             wait_s = RETRY_AFTER_MAX_S
         elif under_way:
             return 0.0
-        elif rt.budget.is_spent:
+        elif rt.budget.is_spent or rt.budget.is_awaited:
             reason, wait_s = SHORT_OF_MEMORY, self.concurrency.refuse(rt.now())
         elif wait_s := self.concurrency.admit(tenant, rt.now(), wall - first_try):
             is_memory = len(rt.state.working) >= rt.budget.sessions_by_memory

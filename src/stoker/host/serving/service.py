@@ -22,6 +22,7 @@ from stoker.errors import (
     TooLarge,
     Unavailable,
 )
+from stoker.host.budget.budget import NO_MEMORY, REVIEW_S, WAIT_S_MAX
 from stoker.host.cluster.peers import Peers
 from stoker.host.core import abandoning, events
 from stoker.host.core.backlog import POLL_WAITED_S, REQUEST_WAITED_S
@@ -135,6 +136,8 @@ class SessionService:
             return await self._generation(manager, request)
         if isinstance(request, rq.OfFiles):
             return await self._files.serve(manager, request, self._look_up, self._barrier)
+        if manager.shard.backlog.hurries and isinstance(request, rq.Cancel | rq.Close):
+            await _hurry(manager.shard, naming.key_of(manager.shard, request))
         if isinstance(request, rq.Close) and request.delete:
             return await self._close_and_delete(manager, request)
         shard, session = manager.shard, await self._session(manager, request)
@@ -244,6 +247,18 @@ class SessionService:
             await self._await_replay(shard, session, STUCK_REPLAY_S)
             if rt.counters["steps_replayed"] == replayed:
                 return
+
+    async def _give_way(self, shard: Shard, session: SessionState) -> None:
+        """Others wait for memory. A session that has had a turn in it leaves before its next, and
+        comes back behind them, or a busy one would keep them out for good."""
+        rt, deadline_s = self._rt, self._rt.now() + WAIT_S_MAX
+        while rt.budget.is_awaited and session.turn_began_s and not session.is_gateway:
+            if (tree := session.tree) is None or not tree.receivers or tree.steps or tree.held:
+                return
+            if rt.now() > deadline_s:
+                raise Unavailable(NO_MEMORY)
+            await self._await_news(shard, session.id, REVIEW_S / 4)
+            _require_resident(shard, session)
 
     # Finding
 
@@ -393,6 +408,8 @@ class SessionService:
         rt.handle(events.Wake(session))
         await self._await_replay(shard, session, REPLAY_WAIT_S)
         await self._await_next_run(shard, session)
+        if rt.budget.is_awaited:
+            await self._give_way(shard, session)
         if not _is_listening(session):
             raise Unavailable(f"session {session.name!r} is still being replayed: send again")
         if session.tree is not None and session.tree.receivers:
@@ -623,6 +640,13 @@ class SessionService:
 def _require_owned(shard: Shard) -> None:
     if not shard.owned:
         raise ShardMoved(f"shard {shard.number} has moved")
+
+
+async def _hurry(shard: Shard, key: str) -> None:
+    """An operator must be able to end a session that waits for memory."""
+    if (hurry := shard.backlog.hurries.get(key)) is not None:
+        hurry()
+        await asyncio.sleep(0)
 
 
 def _require_resident(shard: Shard, session: SessionState) -> None:

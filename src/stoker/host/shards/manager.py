@@ -13,6 +13,7 @@ from msgspec import DecodeError
 from msgspec.structs import replace
 
 from stoker.errors import ConfigError, Unavailable
+from stoker.host.budget.budget import NO_MEMORY, WAIT_S_MAX, Room
 from stoker.host.budget.holdings import can_rest
 from stoker.host.core.backlog import session_of
 from stoker.host.core.events import (
@@ -115,8 +116,8 @@ class ShardManager:
         self._moved = False
         """No row is left whose chunks belong in blobs."""
         shard.log.on_large = self._spill
-        self._loading: dict[str, asyncio.Future[Exception | None]] = {}
-        """Each gives why the session could not be read, or None."""
+        self._loading: dict[str, tuple[Room, asyncio.Future[Exception | None]]] = {}
+        """The second gives why the session could not be read, or None."""
         self._doomed: dict[str, str] = {}
         """The uids of the sessions that are to be deleted now, by id."""
         self._barred: dict[tuple[str, str], list[str]] = {}
@@ -136,6 +137,8 @@ class ShardManager:
         except* Unreadable as errors:
             await self._stand_still(errors.exceptions[0])
         finally:
+            for room, _ in self._loading.values():
+                room.cancel()
             self._space.forget(self._compactor.usage)
             self.shard.log.on_large = lambda spill: None
 
@@ -191,9 +194,12 @@ class ShardManager:
         It must not be in the backlog. One that could not be read before is tried again."""
         shard = self.shard
         while shard.owned and (row := shard.rows.get(id)) is not None:
-            if (loading := self._loading.get(id)) is None:
-                loading = self._loading[id] = asyncio.get_running_loop().create_future()
-                self._spawn(self._read_session(id, row, loading))
+            if id not in self._loading:
+                self._loading[id] = self._rt.budget.reserve(row.stored_bytes), asyncio.Future()
+                self._spawn(self._read_session(id, row, *self._loading[id]))
+            room, loading = self._loading[id]
+            if not (room.done() or (await asyncio.wait([room], timeout=WAIT_S_MAX))[0]):
+                raise Unavailable(NO_MEMORY)
             if failure := await asyncio.shield(loading):
                 raise failure
         if (session := shard.sessions.get(id)) is not None:
@@ -247,22 +253,23 @@ class ShardManager:
         self._spawn(write(self.shard.log, self.blobs, spill, session.uid, session.tenant))
 
     async def _read_session(
-        self, id: str, row: Row, outcome: asyncio.Future[Exception | None]
+        self, id: str, row: Row, room: Room, outcome: asyncio.Future[Exception | None]
     ) -> None:
         """One task for all who ask, and it goes on if they give up: a large session takes long."""
         shard = self.shard
-        failure: Exception | None = Unavailable("this host is stopping")
+        failure: Exception | None = Unavailable("the session is leaving this host")
         try:
-            async with self._rt.budget.room_for(row.stored_bytes):
-                found = dataclasses.replace(shard.unreadable.get(id) or Stored(row))
-                await shard.reader.fetch(id, found)
-                if shard.rows.get(id) is row:
-                    await self._unpack(id, row, found)
+            await room
+            found = dataclasses.replace(shard.unreadable.get(id) or Stored(row))
+            await shard.reader.fetch(id, found)
+            if shard.rows.get(id) is row:
+                await self._unpack(id, row, found)
             failure = None
         except (Unavailable, Unreadable) as error:  # It is raised in each task that waits.
             failure = error.with_traceback(None)
         finally:
             del self._loading[id]
+            self._rt.budget.release(room)
             outcome.set_result(failure)
 
     async def _unpack(self, id: str, row: Row, found: Stored) -> None:
@@ -345,7 +352,8 @@ class ShardManager:
         """What the blob store or the ledger cannot do now is left for the next pass."""
         await self._uptime.known.wait()
         self._sweeps_to_skip, quiet = 0, not self.shard.sessions
-        await self._review_warm()
+        if not self._rt.budget.is_awaited:  # It would wait for the room that this pass makes.
+            await self._review_warm()
         await self._evict()
         if compact:
             with self._putting_off():
@@ -558,7 +566,7 @@ class ShardManager:
                 continue
             if row.state in ENDINGS:
                 deletes += [(id, row)] if self._compactor.has_left_log(id, row) else []
-            elif closes < CLOSES_MAX:
+            elif closes < CLOSES_MAX and not self._rt.budget.is_awaited:
                 closes += 1
                 await self._close_if_idle(id, row)
             if len(deletes) == DELETES_AT_ONCE:

@@ -242,11 +242,12 @@ class Replayer:
 
         def come_back(room: asyncio.Future[None]) -> None:
             if not room.cancelled() and shard in self._rooms:
-                del backlog.unfetched[id]
+                del backlog.unfetched[id], backlog.hurries[id]
                 self._queue.put(shard, id)
                 self._stirred.set()
 
         backlog.unfetched[id] = NO_MEMORY
+        backlog.hurries[id] = partial(self._rt.budget.hurry, rooms[id])
         self._queue.remove(shard, id)
         shard.notify(id)
         rooms[id].add_done_callback(come_back)
