@@ -33,6 +33,11 @@ While 68 users had 8 slots, the pool showed 6 running and none queued, and wante
 | 4 | 2, 20, 2 | 518 | 3,108 | 0 | 0 | 0 |
 
 The first run did not note when its two repeats began, and no later run had one. In that run, starting 18 nodes at once starved the machine so that five readings of the metrics, a second apart, took 8 s. A sandbox that is silent for a second counts as lost, which would explain them, but that is a guess.
+A sixth run, on two cores, had no repeat either.
+
+## Reading the metrics must be cheap
+
+An autoscaler reads `/metrics/cluster` every few seconds, which has every host count its sessions. That visited each resting session's row three times, in one turn of the loop. With 250,000 rows on a host, as a million on four hosts would be, it took 76 to 88 ms. Each shard now counts its rows as they come and go, and a reading takes 2 ms. Counting them costs 1.1 µs each, which adds 0.27 s to reading that many in a takeover, after its live sessions. Sessions that are in memory are still visited, but once.
 
 ## Slowdown, the first token and a session's usage
 

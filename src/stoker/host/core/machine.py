@@ -206,7 +206,7 @@ class HostCore:
         self.state.shards[event.shard.number] = event.shard
 
     def _on_shard_read(self, event: ev.ShardRead) -> None:
-        event.shard.rows.update(event.rows)
+        event.shard.rows.add_all(event.rows)
         event.shard.backlog.add(event.backlog, event.ids)
         event.shard.live += event.live
 

@@ -21,6 +21,7 @@ from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.bills import UsageCounts
 from stoker.host.storage.carried import Home
+from stoker.host.storage.census import CountedRows
 from stoker.host.storage.files import warm_until
 from stoker.host.storage.history import History
 from stoker.host.storage.records import (
@@ -85,7 +86,7 @@ class ShardState:
     leaving: bool = False
     """The shell wants to move it to another cell, so its sessions must hold no sandbox."""
     sessions: dict[str, SessionState] = field(default_factory=dict)
-    rows: dict[str, Row] = field(default_factory=dict)
+    rows: CountedRows = field(default_factory=CountedRows)
     """The rows of the sessions that are neither in memory nor in the backlog."""
     backlog: Backlog = field(default_factory=Backlog)
     unreadable: dict[str, Stored] = field(default_factory=dict)

@@ -2,7 +2,6 @@
 
 import heapq
 from bisect import insort
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain, islice
@@ -21,7 +20,7 @@ from stoker.host.serving.segments import OldEvents
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage.history import History
-from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, ROOT, Row, Traced
+from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Row, Traced
 from stoker.protocol.outcomes import OK, Failure, Timing
 from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK, split_output
 from stoker.protocol.requests import ListSessions, SessionEvent, SessionStatus, Span, TimelineReply
@@ -179,26 +178,6 @@ def _updated_at(found: SessionState | Row) -> float:
 
 def _labels(found: SessionState | Row) -> dict[str, str]:
     return found.history.opened.labels if isinstance(found, SessionState) else found.labels or {}
-
-
-def session_counts(runtime: Runtime) -> dict[str, int]:
-    counts: Counter[str] = Counter()
-    for shard in (shard for shard in runtime.shards.values() if not shard.recovering):
-        counts.update(map(attrgetter("state"), shard.rows.values()))
-        counts.update(session.state for session in shard.sessions.values() if session.opened)
-    return dict(counts)
-
-
-def loose_end_counts(runtime: Runtime) -> tuple[int, int]:
-    """How many sessions list an unhandled failure, and how many ended with an unread message."""
-    unhandled = unread = 0
-    for shard in runtime.shards.values():
-        stored = ((row.state, row.loose_ends) for row in shard.rows.values() if row.loose_ends)
-        resident = ((each.state, each.loose_ends()) for each in shard.sessions.values())
-        for state, loose_ends in chain(stored, resident):
-            unhandled += bool(loose_ends.unhandled)
-            unread += loose_ends.unread > 0 and state in ENDINGS
-    return unhandled, unread
 
 
 class PageBuilder:
