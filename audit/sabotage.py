@@ -44,6 +44,9 @@ EDITS = {
     ],
     "groups": [("api/grants.py", "group_of(id) == self.group if", "True if")],
     "links": [("host/files/borrowing.py", "await self._make_links(names, found)", "pass")],
+    "clone-times": [
+        ("workspace/cloning.py", "divmod(item.mtime_ns,", "divmod(item.mtime_ns & ~1,")
+    ],
     "link-tenants": [
         ("host/files/borrowing.py", "session.tenant, source.name", "None, source.name")
     ],

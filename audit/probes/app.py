@@ -46,7 +46,7 @@ def planned_files(number):
 
 def _files_in(top):
     found = {}
-    for path in top.glob("*/*"):
+    for path in top.glob("[0-9]*/*"):
         content = os.readlink(path) if path.is_symlink() else zlib.crc32(path.read_bytes())
         found[str(path.relative_to(top))] = content
     return found
@@ -83,26 +83,71 @@ async def editor(warm: bool) -> None:
             stoker.emit([None if error.kind == "AssertionError" else str(error)])
 
 
+def _stamps_in(top):
+    """A digest of every path's name, kind, mode, time and bytes."""
+    digest = hashlib.sha256()
+    for path in [top, *sorted(top.rglob("*"))]:
+        found, name = path.lstat(), bytes(path.relative_to(top))
+        digest.update(b"%b %d %d " % (name, found.st_mode, found.st_mtime_ns))
+        if path.is_symlink():
+            digest.update(os.readlink(bytes(path)))
+        elif path.is_file():
+            digest.update(b"%d %b" % (found.st_nlink, path.read_bytes()))
+    return digest.hexdigest()
+
+
 @app.stateful(directory=True)
 class Heirloom(WarmFiles):
     def look(self) -> dict[str, Any]:
-        return _files_in(stoker.directory())
+        top = stoker.directory()
+        return {"files": _files_in(top), "stamps": _stamps_in(top), "path": str(top)}
+
+    def check_out(self, number: int) -> None:
+        """Adds or changes enough small files that a sandbox clones and watches the directory."""
+        rng, top = Random(number), stoker.directory() / "deep"
+        for each in range(700) if not top.exists() else rng.sample(range(700), 20):
+            (path := top / f"{each % 9}" / f"{each % 40}" / f"{each}").parent.mkdir(
+                0o750, True, True
+            )
+            path.unlink(missing_ok=True)
+            path.write_bytes(rng.randbytes(rng.choice([0, 100, 100, 5000])))
+            path.chmod(rng.choice([0o644, 0o755, 0o400]))
+        (top / "0" / "twin").unlink(missing_ok=True)
+        (top / "0" / "twin").hardlink_to(path)
+
+    def export(self, number: int) -> stoker.File:
+        return stoker.File.save(Random(number).randbytes(100_000))
+
+
+@app.tool
+def crc_of(file: stoker.File) -> int:
+    return zlib.crc32(file.read())
 
 
 @app.agent
 async def heir(source: tuple[str, str] | None, edits: list[int], ends: bool) -> None:
-    """It keeps its files as `first` after one edit, and as `main` after all."""
+    """It keeps its files as `first` after one edit, and as `main` after all. A fork of `first` is
+    spoiled and rewound to `main`. It tells what it found at each of those points."""
     try:
         files = await Heirloom.kept("main", first=source and stoker.Checkpoint(*source))
     except stoker.CallFailed as error:
         stoker.emit(error.kind)
         return
-    found = await files.look()
-    for number in edits:
+    seen = {"source": await files.look()}
+    for name, number in zip(["first", "main"], edits, strict=False):
+        await files.check_out(number)
         await files.edit(number, False)
-        if number == edits[0]:
-            await files.checkpoint("first")
-    stoker.emit(found)
+        seen[name] = await files.look()
+        if name == "first":
+            first = await files.checkpoint(name)
+    if edits:
+        seen["forked"] = await (fork := await Heirloom.fork(first)).look()
+        await fork.check_out(edits[0] + 1)
+        exported = await fork.export(edits[0])
+        await fork.rewind(stoker.Checkpoint(first.session, "main"))
+        seen["rewound"] = await fork.look()
+        seen["file"] = {"name": exported.name, "crc": await crc_of(exported)}
+    stoker.emit(seen)
     if not ends:
         await stoker.receive()
 

@@ -31,6 +31,8 @@ class Heirs:
         self.lab, self.wrong, self.stolen = lab, [], []
         self.kept = {}
         """The files of each confirmed checkpoint, by its session and its name."""
+        self.stamps, self.paths = {}, set()
+        """Each one's digest of modes, times and small files, and where sandboxes have had any."""
         self.sessions, self.deleted, self.forks = [], set(), 0
 
     async def until(self, done):
@@ -48,14 +50,19 @@ class Heirs:
         id = await lab.open("heir", source=source, edits=edits, ends=random.random() < 0.5)
         if (found := await self._first_event(id)) == "NotFound" and source[0] in self.deleted:
             return await self.delete(id)
-        if found != files:
-            return self.wrong.append((id, source, found, files))
+        if not self._is_exact(found, "source", source, files):
+            return
         self.forks += 1
         for name, number in zip(["first", "main"], edits, strict=True):
             files = {
                 path: _digest(it) for path, it in (files | planned_files(number)).items() if it
             }
-            self.kept[id, name] = files
+            self.kept[id, name], self.stamps[id, name] = files, found[name]["stamps"]
+            self._is_exact(found, {"first": "forked", "main": "rewound"}[name], (id, name), files)
+        exported = random.Random(edits[0]).randbytes(100_000)
+        path = f"/v1/sessions/{id}/files/{found['file']['name']}/content?path=file"
+        read = found["file"]["crc"], (await lab.call("GET", path)).body
+        self.wrong += [(id, "its file")] * (read != (_digest(exported), exported))
         data, headers = random.randbytes(random.choice([9, 1_500_000])), {"Stoker-Request-Id": id}
         headers["Content-Type"], path = "application/octet-stream", f"/v1/sessions/{id}/files"
         reply = await lab.call("PUT", f"{path}/up/content?path=0/u", data, headers=headers)
@@ -64,6 +71,15 @@ class Heirs:
         await self._read(*random.choice([*self.kept]))
         await self._steal(id)
         self.sessions.append(id)
+
+    def _is_exact(self, found, point, source, files):
+        """Whether a session had that checkpoint's files at this point."""
+        seen = found.get(point, {}) if isinstance(found, dict) else {}
+        self.paths.add(seen.get("path", ""))
+        stamps = self.stamps.get(source, seen.get("stamps"))
+        if not (is_exact := (seen.get("files"), seen.get("stamps")) == (files, stamps)):
+            self.wrong.append((source, point, found, files, stamps))
+        return is_exact
 
     async def _first_event(self, id, tenant="red"):
         """What a fork found. It comes once the session has done all its work."""
@@ -77,6 +93,8 @@ class Heirs:
         path, expected, found = f"/v1/sessions/{id}/files/{name}", self.kept[id, name], {}
         listing = await self.lab.call("GET", f"{path}?deep=1")
         for each in listing.body["paths"] if listing.status == 200 else ():
+            if each["path"].startswith("deep/"):
+                continue
             if each["kind"] == "file":
                 reply = await self.lab.call("GET", f"{path}/content?path={each['path']}")
                 found[each["path"]] = _digest(reply.body)
@@ -109,8 +127,7 @@ class Heirs:
         async def restore(source, files):
             async with places:
                 id = await self.lab.open("heir", source=source, edits=[], ends=True)
-                if (found := await self._first_event(id)) != files:
-                    self.wrong.append((id, source, found, files))
+                self._is_exact(await self._first_event(id), "source", source, files)
                 await self.delete(id)
                 await self._read(*source)
 
@@ -127,6 +144,8 @@ class Heirs:
         await asyncio.gather(*map(self.delete, self.sessions))
         await lab.until(lambda: not _layer_files(lab), 120)
         lab.expect("deleting every session frees every blob", _layer_files(lab)[:3], [])
+        await lab.until(lambda: not any(map(os.path.exists, self.paths)), 120)
+        lab.expect("and every directory", [*filter(os.path.exists, self.paths)][:3], [])
 
 
 def _layer_files(lab):
