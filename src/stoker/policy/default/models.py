@@ -32,7 +32,7 @@ REVIEW_S = 2.0
 """Ranking every chat is too dear for each tick, and ranks change more slowly than this."""
 LOOK_S = 1.0
 """How often replies are looked at. One that has taken longer to interrupt goes on here."""
-REFRESHES_MAX = 4
+REFRESHES_MAX = 6
 """At once. A host tier loads one context at a time, and steps wait behind it, so it gets one."""
 LOADED_S = 20.0
 """A context that has been idle for longer may have to be loaded from the host tier."""

@@ -21,8 +21,9 @@ BACKLOG_S = 4.0
 """Behind this much prefill, even a short step of the longest kind would be late."""
 LANE_TOLL, LANE_GAIN_S = 2, 0.1
 """Beside a lane a prefill delays no reply, so a lost context goes to any lane that is idler."""
-ROOM_TOLL, ROOMY, FULL = 10, 0.6, 0.9
-"""As the caches fill, a second copy of a prefix also pushes out contexts, again and again."""
+ROOM_TOLL, COOL, HOT = 20, 0.58, 0.74
+"""In full caches, a second copy of a prefix also pushes out contexts, again and again. That counts
+between these pressures. Below them, siblings on one server would only wait for each other."""
 FILL_WEIGHT, LANE_FILL_WEIGHT = 0.25, 0.35
 """What a full cache adds to a chat's time, as a share of that of its replies."""
 
@@ -33,7 +34,8 @@ def is_crowded(load: Load, slots: int) -> bool:
 
 def lane_toll(plan: PoolPlan) -> float:
     """For each second of a prefix that a server computes, though another has it."""
-    return LANE_TOLL + ROOM_TOLL * min(max((plan.cache_fill - ROOMY) / (FULL - ROOMY), 0.0), 1.0)
+    hot = min(max((plan.pressure - COOL) / (HOT - COOL), 0.0), 1.0) if plan.lane_fill else 0.0
+    return LANE_TOLL + ROOM_TOLL * hot
 
 
 def better_peer(

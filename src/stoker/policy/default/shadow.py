@@ -28,15 +28,19 @@ CHATS_MAX = 2048
 MARGIN = 0.05
 """A context is refreshed when this share of the cache is left to go before it."""
 KEEP = 0.89
-"""The share of the cache that is worth refreshing. With 0.03 more, there are half as many again."""
+"""The share of the cache that is worth refreshing."""
+KEEP_MORE, KEEP_MORE_AT = 0.025, (0.7, 0.85)
+"""It grows by so much between these pressures on lanes. That takes half as many refreshes again,
+and spares 3% of a lane."""
 DEARNESS = 2.5
 """The power of a token's cost in its worth. A cheap miss spoils no turn, and a dear one may."""
-REFRESH_GAP_S = 3.0
+REFRESH_GAP_S = 1.5
 """Without it, refreshes could go round and round a cache that is too small."""
-CORRECTION, CORRECTION_MIN, LEAST = 0.25, 0.005, 0.85
-"""A surprise moves the capacity up to this far, since stated sizes have been wrong. It moves less
-once surprises come from both sides, and never under the last share of the stated size."""
-CORRECTION_FIRST = 0.015
+CORRECTION_MIN, CORRECTION, CORRECTION_MAX = 0.005, 0.015, 0.25
+"""How far a surprise moves the capacity: less while surprises come from both sides, and more than
+the second only beyond the stated size, which has been wrong."""
+LEAST = 0.85
+"""The capacity stays above this share of the stated size."""
 EDGE = 0.6
 """A context that was idle for this share of the age of eviction may just have been pushed out. To
 take such misses for an emptied cache would stop all refreshes, and so lose many more."""
@@ -133,13 +137,13 @@ class ShadowCache:
         self._store: PoolPlan | None = None
         self._waste: deque[tuple[float, float]] = deque()
         """When chats ended, and what they left in a shared store."""
-        self._waste_k = 0.0
+        self._waste_k, self._keep = 0.0, KEEP
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._heads: dict[int, Head] = {}
         self._ended: OrderedDict[Context, None] = OrderedDict()
         """Those whose chats are over, and that still take room."""
         self._used_k = self._doomed_k = self._price = 0.0
-        self._correction, self._corrected_s = CORRECTION_FIRST, -inf
+        self._correction, self._corrected_s = CORRECTION, -inf
         self._missed_s = -inf
         """When the last request that missed unexpectedly was sent."""
         self._hits: deque[tuple[float, float]] = deque(maxlen=HITS_KEPT)
@@ -255,7 +259,9 @@ class ShadowCache:
 
     def follow(self, plan: PoolPlan) -> None:
         """With a shared store, this is the picture of the chats that were last on this server."""
-        self._store = plan if plan.shared else None
+        self._store, (low, high) = plan if plan.shared else None, KEEP_MORE_AT
+        hot = min(max((plan.pressure - low) / (high - low), 0.0), 1.0) if plan.lane_fill else 0.0
+        self._keep = KEEP + KEEP_MORE * hot
 
     def check(
         self, context: Context, expected_k: float, cached_k: float, used_s: float, sent_s: float
@@ -319,7 +325,7 @@ class ShadowCache:
         self._price, self._costs = 0.0, costs
         if self._store:
             return self._review_store(self._store, working, now)
-        excess_k = max(self._used_k, (1 - MARGIN) * self.capacity_k) - KEEP * self.capacity_k
+        excess_k = max(self._used_k, (1 - MARGIN) * self.capacity_k) - self._keep * self.capacity_k
         if self._used_k > KEEP**2 * self.capacity_k and not self._ranked:
             idle = [
                 (self._worth(c), self._own_k(c))
@@ -356,7 +362,8 @@ class ShadowCache:
             return
         self._corrected_s = sent_s
         size = abs(self._correction) * (1.5 if sign * self._correction >= 0 else 0.5)
-        self._correction = sign * min(max(size, CORRECTION_MIN), CORRECTION)
+        most = CORRECTION_MAX if self.capacity_k >= self._stated_k else CORRECTION
+        self._correction = sign * min(max(size, CORRECTION_MIN), most)
         least_k = max(self._stated_k * LEAST, 1.0)
         self.capacity_k = min(max(self.capacity_k * (1 + self._correction), least_k), self._most_k)
 
