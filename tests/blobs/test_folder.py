@@ -6,6 +6,7 @@ import fcntl
 import os
 import socket
 import stat
+from types import SimpleNamespace
 
 import pytest
 
@@ -17,6 +18,7 @@ from stoker.blobs.names import name_blob
 from stoker.blobs.server import BlobServer
 from stoker.blobs.store import Store
 from stoker.blobs.wire import serve_connection
+from stoker.ledger.supervisor.blob_process import reserve_bytes
 
 NAME = name_blob(3, "a.1", b"text")
 
@@ -72,3 +74,15 @@ def test_a_draft_is_synced_through_the_descriptor_that_wrote_it(tmp_path, monkey
     with pytest.raises(OSError, match="a write failed"):
         store.write({NAME: b"text", name_blob(3, "b.1", b"more"): b"more"})
     assert not len(store) and not files._unsynced and not [*files.scan()]
+
+
+@pytest.mark.parametrize(
+    ("is_mount", "free_gib", "reserve_gib"), [(True, 500, 1), (True, 30, 11.5), (False, 500, 11.5)]
+)
+def test_a_disk_of_their_own_keeps_no_room_for_etcd(
+    tmp_path, monkeypatch, is_mount, free_gib, reserve_gib
+):
+    free = {tmp_path: 30 << 30, tmp_path / "blobs": free_gib << 30}
+    monkeypatch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=free[path]))
+    monkeypatch.setattr("pathlib.Path.is_mount", lambda _: is_mount)
+    assert reserve_bytes(tmp_path / "blobs", 8 << 30) == reserve_gib * (1 << 30)

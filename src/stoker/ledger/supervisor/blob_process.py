@@ -2,8 +2,10 @@
 
 import asyncio
 import secrets
+import shutil
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from stoker.blobs.files import DiskFiles
@@ -16,8 +18,19 @@ from stoker.ledger.supervisor.servers import ServerSpec, connections, main
 from stoker.net.tls import server_context
 
 _ETCD_LOG_BYTES = 3 << 29
+_OWN_DISK_BYTES = 1 << 30
+"""A part of any reserve is for the writes that let sessions be deleted."""
 _THREADS = 64
 """Enough that reads find one while many writes wait for a slow disk."""
+
+
+def reserve_bytes(folder: Path, ledger_quota_bytes: int) -> int:
+    """What blobs leave free. Two devices may draw on one pool, and then have the same room."""
+    with suppress(OSError):
+        apart = abs(shutil.disk_usage(folder).free - shutil.disk_usage(folder.parent).free)
+        if folder.is_mount() and apart > _OWN_DISK_BYTES:
+            return _OWN_DISK_BYTES
+    return ledger_quota_bytes * 5 // 4 + _ETCD_LOG_BYTES
 
 
 async def _keep_closing_idle(batches: HelpedBatches) -> None:
@@ -29,7 +42,7 @@ async def _keep_closing_idle(batches: HelpedBatches) -> None:
 async def _serve(spec: ServerSpec) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREADS))
     batches = HelpedBatches(files := DiskFiles(Path(spec.folder)), Path(spec.folder))
-    store = Store(files, spec.ledger.quota_bytes * 5 // 4 + _ETCD_LOG_BYTES, batches)
+    store = Store(files, reserve_bytes(Path(spec.folder), spec.ledger.quota_bytes), batches)
     peers = [each for each in remote_members(spec.ledger, spec.tls) if each.name != spec.member]
     with_headroom = spec.ledger.blob_quota_bytes * 5 // 4
     server = BlobServer(store, peers, secrets.token_hex(8), quota_bytes=with_headroom)
