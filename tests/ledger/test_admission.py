@@ -193,6 +193,18 @@ def test_steering_moves_on_once_and_learns_patience():
     assert endpoint_selector.deadline_s(0) == short
 
 
+def test_a_slow_leader_gets_more_time_at_once_and_a_silent_member_none():
+    short = (selector := EndpointSelector(3)).deadline_s(0)
+    selector.surveyed([1], leads_still=True)
+    assert selector.deadline_s(0) == short
+    selector.failed(0, timed_out=True)
+    assert selector.member == 2
+    selector.surveyed([1], leads_still=False)
+    assert selector.deadline_s(0) == short
+    selector.surveyed([1], leads_still=True)
+    assert selector.deadline_s(0) == 2 * short
+
+
 def test_a_ledger_is_compacted_once_it_has_grown_in_proportion():
     assert not compaction_due(20, 5000, 1000)
     assert compaction_due(30, 1200, 1000)

@@ -20,6 +20,7 @@ from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.layout import free_port
 from stoker.cluster.machine.local import Launch
 from stoker.errors import ConfigError
+from stoker.ledger.channel import Channel, EtcdError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.retry import with_retries
@@ -61,6 +62,25 @@ async def test_a_paused_leader_is_left_behind(trio):
     await trio.write(5)
     trio.signal(leader, signal.SIGCONT)
     await assert_whole(trio, leader)
+
+
+async def test_a_slow_ledger_that_has_lost_a_member_is_sent_few_copies(trio, monkeypatch, until):
+    await trio.write(5)
+    await until(lambda: trio.client._leader)
+    leader, call, copies = await trio.ledger_leader(), Channel.call, []
+    trio.signal(frozen := next(each for each in trio.members if each != leader), signal.SIGSTOP)
+
+    async def slowly(channel, method, request, reply, timeout_s):
+        if method == "KV/Txn" and timeout_s < 1:
+            copies.append(timeout_s)
+            await asyncio.sleep(timeout_s)
+            raise EtcdError(channel.address, "no answer", timed_out=True)
+        return await call(channel, method, request, reply, timeout_s)
+
+    monkeypatch.setattr(Channel, "call", slowly)
+    await trio.write(1)
+    trio.signal(frozen, signal.SIGCONT)
+    assert len(copies) < 12
 
 
 @pytest.mark.parametrize("damage", ["wipe", "roll_back", "corrupt"])

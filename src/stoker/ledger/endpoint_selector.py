@@ -1,5 +1,7 @@
 """Which member a client talks to, and how long it waits for an answer."""
 
+from collections.abc import Collection
+
 _TIMEOUT_MIN_S = 0.3
 _TIMEOUT_MAX_S = 4.0
 _SLOWEST_BYTES_PER_S = 5e6
@@ -7,13 +9,21 @@ _SLOWEST_BYTES_PER_S = 5e6
 
 class EndpointSelector:
     """A short deadline finds a dead leader quickly. It stretches when every member in turn has
-    missed it twice, or when answers come slowly, so a slow cluster is not taken for a dead one."""
+    missed it twice, when answers come slowly, or when the leader that missed it turns out to lead
+    still. So a slow cluster is not taken for a dead one, and sent the same writes again."""
 
     def __init__(self, members: int) -> None:
         self.member = 0
         self._members = members
         self._allowed_s = _TIMEOUT_MIN_S
         self._timeouts = 0
+        self._silent: Collection[int] = ()
+
+    def surveyed(self, silent: Collection[int], leads_still: bool) -> None:
+        """`silent` are the members that did not answer. A timeout passes them over."""
+        self._silent = silent if 2 * len(silent) < self._members else ()
+        if leads_still and self._timeouts:
+            self._stretch()
 
     def deadline_s(self, size_bytes: int) -> float:
         return self._allowed_s * (1 + size_bytes / (_SLOWEST_BYTES_PER_S * _TIMEOUT_MIN_S))
@@ -30,6 +40,11 @@ class EndpointSelector:
         # The first to fall silent is likely the lost leader, so the second lap leaves it for last.
         lapped = timed_out and self._timeouts == self._members
         self.member = (member + 1 + lapped) % self._members
+        while timed_out and self.member in self._silent:
+            self.member = (self.member + 1) % self._members
         if self._timeouts >= 2 * self._members:
-            self._timeouts = 0
-            self._allowed_s = min(2 * self._allowed_s, _TIMEOUT_MAX_S)
+            self._stretch()
+
+    def _stretch(self) -> None:
+        self._timeouts = 0
+        self._allowed_s = min(2 * self._allowed_s, _TIMEOUT_MAX_S)

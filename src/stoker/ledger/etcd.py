@@ -306,6 +306,8 @@ class EtcdLedger:
             endpoint_selector.failed(member, error.timed_out)
             if self._vetting.replaced:
                 self._rewound.set()
+            elif error.timed_out and self._leader and len(self.channels) > 1:
+                self._survey_soon(self._leader[0])
             raise
         endpoint_selector.answered(clock() - started)
         header = reply.header
@@ -325,12 +327,14 @@ class EtcdLedger:
         self.revision = max(self.revision, header.revision)
         if logged and not self._unchecked:
             self._history.note(header)
-        rested = clock() - self._surveyed_at >= _SURVEY_GAP_S
-        idle = not self._survey or self._survey.done()
-        settled = (header.raft_term, member) == self._leader and self._history.marked
-        if not settled and rested and idle:
-            self._survey = asyncio.create_task(self._follow_leader(header.raft_term))
+        if (header.raft_term, member) != self._leader or not self._history.marked:
+            self._survey_soon(header.raft_term)
         return reply
+
+    def _survey_soon(self, term: int) -> None:
+        rested = asyncio.get_running_loop().time() - self._surveyed_at >= _SURVEY_GAP_S
+        if rested and (not self._survey or self._survey.done()):
+            self._survey = asyncio.create_task(self._follow_leader(term))
 
     async def _learn_floor(self) -> None:
         """A new client has seen nothing by which to notice a member that has skipped writes. So it
@@ -349,10 +353,14 @@ class EtcdLedger:
         raise LedgerUnavailable(_REWOUND)
 
     async def _follow_leader(self, term: int) -> None:
-        for member, status in enumerate(await self.statuses(_SURVEY_GAP_S)):
+        statuses, before, leads_still = await self.statuses(_SURVEY_GAP_S), self._leader, False
+        for member, status in enumerate(statuses):
             if status and status.leader == status.header.member_id and status.raft_term >= term:
                 term = status.raft_term
                 self._endpoint_selector.member, self._leader = member, (term, member)
+                leads_still = self._leader == before
+        silent = [member for member, status in enumerate(statuses) if status is None]
+        self._endpoint_selector.surveyed(silent, leads_still)
         if not self._history.marked:
             call = partial(self.channel.call, "KV/Range", reply=pb.RangeResponse)
             with suppress(EtcdError):
