@@ -70,7 +70,9 @@ def play(run: str, seed: int, trace: str, ends_s: float) -> str:
     figures = slowdown["p99"], slowdown["p50"], short["p99"], short["p99_with_pauses"]
     counts = report["longest_stall_s"], report["turns_per_hour"]
     faults = report["invalid"] + [name for name, count in report["violations"].items() if count]
-    cells = [f"{each or 0:.3g}" for each in (*figures, report["steps_per_s"])]
+    lanes = report["resources"].get("prefill", {}).get("used")
+    cells = [f"{each or 0:.4g}" for each in figures[:2]]
+    cells += [f"{each or 0:.3g}" for each in (*figures[2:], report["steps_per_s"], lanes)]
     return " ".join([*cells, *(f"{each:.0f}" for each in counts), *faults])
 
 
@@ -88,7 +90,9 @@ def main() -> None:
     ends_s = time.monotonic() + asked.limit
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         lines = list(pool.map(lambda job: play(*job, trace, ends_s), jobs))
-    print("slowdown p99, p50, short steps, with pauses, steps/s, longest stall, turns/h")
+    print(
+        "slowdown p99, p50, short steps, with pauses, steps/s, lanes used, longest stall, turns/h"
+    )
     for n, run in enumerate(asked.runs):
         count = len(asked.seed or [1])
         print(f"{run}:", " | ".join(lines[n * count : (n + 1) * count]))

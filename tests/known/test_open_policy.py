@@ -11,8 +11,7 @@ from tests.known.test_open_agents import open_bug
 from tests.policy import test_on_hosts as on_hosts
 from tests.policy.hosts import Host
 from tests.policy.office import in_office
-from tests.policy.rig import ok
-from tests.policy.server import Server, chat, message
+from tests.policy.server import Server, chat
 from tests.policy.test_concurrency import begin, full_host
 from tests.policy.test_opening import fill_the_sandbox
 from tests.policy.test_routing import report
@@ -87,18 +86,3 @@ async def test_beside_a_full_pool_a_host_admits_no_more_than_the_spare_one_has_s
     await fill_the_sandbox(office)
     opened = await asyncio.gather(*(office.open("user") for _ in range(200)))
     assert 8 <= sum(session is not None for session in opened) <= 16
-
-
-@open_bug("a probe needs two calls of one agent, and each request to the gateway is its own")
-def test_a_store_is_looked_for_among_chats_whose_agents_each_make_one_call():
-    host, homes = Host(), set()
-    host.limit(1000, "model", probed=True)
-    transcript, home = chat(("system", 100), ("first", 4000)), None
-    for n in range(10):
-        step = host.call(agent := host.agent(), transcript=transcript, home=home)
-        timing = {"prompt_tokens": 4100 + 2000 * n, "cached_tokens": 2000 * n}
-        host.dispatcher.step_ended(step, ok(1.0, step.instance, **timing), host.now)
-        host.end(agent)
-        homes.add(home := step.instance)
-        transcript.append(message(n, 2000))
-    assert len(homes) > 1

@@ -1,7 +1,5 @@
 """Prices: what a step is worth, where it goes, and how a shared store is found."""
 
-from dataclasses import replace
-
 import pytest
 
 from stoker.bench.harness import run_job
@@ -9,7 +7,6 @@ from stoker.bench.kit import MODEL_POOL
 from stoker.bench.runs import make_job
 from stoker.policy.default.policy import TwoLevelPolicy
 from stoker.policy.default.prices import Quote, need_of, price_of
-from stoker.policy.default.progress import AgentProgress, TurnProgress
 from stoker.policy.default.store import StoreWatch
 from stoker.protocol.outcomes import Timing
 from stoker.protocol.signals import Hint, Instance, Load, Outlook, PoolPlan
@@ -68,16 +65,22 @@ def test_a_cheap_step_does_not_wait_for_slots_memory_or_prefill(full):
 
 
 def test_a_probe_needs_text_that_only_one_server_has_had():
-    agent = AgentProgress(TurnProgress("tenant", 0.0), 0.0, prompt_tokens=9000, cached_tokens=7000)
     watch = StoreWatch()
-    assert not watch.probes(replace(agent, cached_tokens=-1), 512, 0.1, 10, 1.0)
-    assert not watch.probes(replace(agent, cached_tokens=8704), 512, 0.1, 10, 1.0)
-    assert not watch.probes(agent, 512, 30.0, 10, 1.0), "a miss would take too long"
-    assert watch.probes(agent, 512, 0.5, 10, 1.0)
-    assert not watch.probes(agent, 512, 0.5, 10, 40.0), "misses may take a thousandth of the time"
-    watch.moved(agent, Timing(cached_tokens=7000), 1.0, 512)
+
+    def answered(chat, cached_tokens, moved=False):
+        watch.answered(chat, Timing(prompt_tokens=9000, cached_tokens=cached_tokens), moved, 512, 0)
+
+    answered("old", 8704)
+    answered("a", 7000)
+    answered("b", 7000)
+    assert not watch.probes("unseen", 0.1, 10, 1.0)
+    assert not watch.probes("old", 0.1, 10, 1.0)
+    assert not watch.probes("a", 30.0, 10, 1.0), "a miss would take too long"
+    assert watch.probes("a", 0.5, 10, 1.0)
+    assert not watch.probes("b", 0.5, 10, 40.0), "misses may take a thousandth of the time"
+    answered("a", 7000, moved=True)
     assert (watch.moves, watch.found) == (1, 0), "any server may have a common prefix"
-    watch.moved(agent, Timing(cached_tokens=8704), 1.0, 512)
+    answered("b", 8704, moved=True)
     assert watch.found == 1
 
 

@@ -7,7 +7,8 @@ from stoker.policy.default.models import PASS_ON_S, WHOLE_S
 from stoker.policy.default.store import AGE_MIN_S, StorePlan
 from stoker.protocol.signals import UNLIMITED, Load, Outlook, PoolPlan
 from tests.policy.hosts import Host
-from tests.policy.server import Server, chat
+from tests.policy.rig import ok
+from tests.policy.server import Server, chat, message
 from tests.policy.test_prices import WATCHED, play
 
 SHARED = {"priced": True, "shared": True, "price": 100.0, "slowness": 4.0}
@@ -121,3 +122,17 @@ def test_idle_users_contexts_outlast_ended_chats_even_if_no_size_is_stated(tmp_p
         lambda it, setting: scheduler(replace(it, host_cache_tokens=0), setting),
     )
     assert play(tmp_path, *sets)["prefill_ratio"] < 1.08
+
+
+def test_a_store_is_looked_for_among_chats_whose_agents_each_make_one_call():
+    host, homes = Host(), set()
+    host.limit(1000, "model", probed=True)
+    transcript, home = chat(("system", 100), ("first", 4000)), None
+    for n in range(10):
+        step = host.call(agent := host.agent(), transcript=transcript, home=home)
+        timing = {"prompt_tokens": 4100 + 2000 * n, "cached_tokens": 2000 * n}
+        host.dispatcher.step_ended(step, ok(1.0, step.instance, **timing), host.now)
+        host.end(agent)
+        homes.add(home := step.instance)
+        transcript.append(message(n, 2000))
+    assert len(homes) > 1

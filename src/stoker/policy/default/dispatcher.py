@@ -321,9 +321,7 @@ class HostDispatcher(StickyDispatcher):
         alone_s = service_s / plan.slow.get(step.instance or "", 1.0)
         if step.chat is not None:
             if plan.probed or plan.lane_fill:
-                self._placement.watch(step, timing, plan)
-                agent.prompt_tokens = timing.prompt_tokens
-                agent.cached_tokens = timing.cached_tokens
+                self._placement.watch(step, timing, plan, now)
             agent.chat, agent.home, agent.left_s = step.chat, step.instance or "", now
             if timing.prompt_tokens and timing.output_tokens > 0:
                 self._replies[step.pool].add(timing.output_tokens)

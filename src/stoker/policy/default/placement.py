@@ -162,14 +162,19 @@ class Placement:
             self._sent(prefixes, best, now)
         return best
 
-    def watch(self, step: StepInfo, timing: Timing, plan: PoolPlan) -> None:
-        """Learn from what the engine had of a chat that had been answered before."""
-        member, agent = self._fleet.members.get(step.instance or ""), step.agent.notes
-        if not (member and step.home and step.home_count) or timing.cached_tokens < 0:
+    def watch(self, step: StepInfo, timing: Timing, plan: PoolPlan, now: float) -> None:
+        """Learn from what the engine had of a chat."""
+        member = self._fleet.members.get(step.instance or "")
+        if not (member and step.chat) or timing.cached_tokens < 0:
             return
         store, block_tokens = self.stores[step.pool], member.instance.block_tokens
-        if step.home != step.instance and agent.chat == step.chat:
-            store.moved(agent, timing, step.notes.idle_s, block_tokens)
+        is_back = bool(step.home and step.home_count)
+        if plan.probed:
+            store.answered(
+                step.chat, timing, is_back and step.home != step.instance, block_tokens, now
+            )
+        if not is_back:
+            return
         if plan.lane_fill:  # Slices may have brought the context back before the step ran.
             k, prefill = timing.prompt_tokens / 1000, plan.costs.prefill
             again_s = timing.warmed_s + timing.recompute_s - prefill(k - step.notes.new_k, k)
@@ -183,12 +188,11 @@ class Placement:
         self, step: StepInfo, transcript: Transcript, plan: PoolPlan, now: float
     ) -> Member | None:
         """Now and then a small chat goes to another server, to see whether that finds it."""
-        agent, home = step.agent.notes, self._fleet.members.get(step.home or "")
-        if plan.shared or not (home and agent.chat == step.chat) or step.instance:
+        home = self._fleet.members.get(step.home or "")
+        if plan.shared or not (home and step.home_count and step.chat) or step.instance:
             return None
         miss_s = plan.costs.prefill(0.0, transcript.sizes[-1] * plan.costs.k_per_byte)
-        block_tokens, servers = home.instance.block_tokens, plan.instances / self._hosts
-        if not self.stores[step.pool].probes(agent, block_tokens, miss_s, servers, now):
+        if not self.stores[step.pool].probes(step.chat, miss_s, plan.instances / self._hosts, now):
             return None
         return min(self._fleet.sample(step.pool, step.home), key=lambda member: member.busy)
 

@@ -97,9 +97,6 @@ class AgentProgress:
     context_bytes: int = 0
     shared_bytes: int = 0
     """The size of its newest prompt, and of the part that other chats had brought."""
-    prompt_tokens: int = 0
-    cached_tokens: int = -1
-    """Of its last model step."""
 
 
 @dataclass(slots=True, eq=False)

@@ -4,10 +4,11 @@ No engine says so. But `cached_tokens` counts the blocks that were loaded from a
 that changes server shows whether the new one found what only the old one had computed.
 """
 
+from collections import OrderedDict
 from collections.abc import Sequence
 from math import exp, log2
 
-from stoker.policy.default.progress import AgentProgress
+from stoker.policy.default.tables import remember
 from stoker.protocol.outcomes import Timing
 from stoker.protocol.signals import UNLIMITED, Demand, Load, PoolPlan
 
@@ -18,6 +19,7 @@ FRESH_S = 60.0
 """A context that has been idle for longer may be gone from a store too, so it proves nothing."""
 FRESH_BLOCKS, BLOCK_TOKENS_MIN = 2, 16
 """Only whole blocks are stored, so less new text than this proves nothing."""
+CHATS_MAX = 4096
 FOUND_MIN, MOVES_MIN = 0.8, 2.5
 """A pool shares a store while so many of its moved chats are found, among at least so many."""
 FADING = 0.97
@@ -59,26 +61,33 @@ class StoreWatch:
         self.moves = self.found = 0.0
         """Recent chats that changed server, and those whose context the new one had."""
         self._probe_s = 0.0
+        self._telling: OrderedDict[str, tuple[int, float]] = OrderedDict()
+        """For each chat whose last step computed enough to tell by: a place in that text, and when.
+        They go by chat, since each request to the gateway is an agent of its own."""
         self._lost: dict[int, tuple[float, float]] = {}
         """For each length of idleness: the chats that came back, and what they had lost."""
 
-    def probes(
-        self, agent: AgentProgress, block_tokens: int, miss_s: float, servers: float, now: float
-    ) -> bool:
-        """Whether to move this agent's chat. `servers` is this host's part of the pool."""
-        if now < self._probe_s or miss_s > PROBE_MAX_S or now > agent.left_s + FRESH_S:
+    def probes(self, chat: str, miss_s: float, servers: float, now: float) -> bool:
+        """Whether to move this chat. `servers` is this host's part of the pool."""
+        if now < self._probe_s or miss_s > PROBE_MAX_S:
             return False
-        if probes := _can_tell(agent, block_tokens):
+        if probes := chat in self._telling and now < self._telling[chat][1] + FRESH_S:
             self._probe_s = now + max(miss_s, PROBE_MAX_S / 10) / (PROBE_SHARE * servers)
         return probes
 
-    def moved(self, agent: AgentProgress, timing: Timing, idle_s: float, block_tokens: int) -> None:
-        """A step has ended on another server than its agent's last, of the same chat."""
-        if idle_s < FRESH_S and _can_tell(agent, block_tokens):
-            found = 2 * timing.cached_tokens > agent.cached_tokens + agent.prompt_tokens
+    def answered(
+        self, chat: str, timing: Timing, moved: bool, block_tokens: int, now: float
+    ) -> None:
+        """`moved`: the step ran on another server than its chat's last."""
+        last = self._telling.pop(chat, None)
+        if last and moved and now - timing.service_s < last[1] + FRESH_S:
+            found = timing.cached_tokens > last[0]
             self.moves, self.found = FADING * self.moves + 1, FADING * self.found + found
             if found:
                 self._probe_s = 0.0
+        fresh = timing.prompt_tokens - timing.cached_tokens
+        if fresh >= FRESH_BLOCKS * max(block_tokens, BLOCK_TOKENS_MIN):
+            remember(self._telling, chat, (timing.cached_tokens + fresh // 2, now), CHATS_MAX)
 
     def came_back(self, idle_s: float, lost_share: float) -> None:
         """A step has ended on a server that could have had its context."""
@@ -94,11 +103,6 @@ class StoreWatch:
 def is_shared(demands: Sequence[Demand]) -> bool:
     moves = sum(demand.moves for demand in demands)
     return moves >= MOVES_MIN and sum(demand.found for demand in demands) >= FOUND_MIN * moves
-
-
-def _can_tell(agent: AgentProgress, block_tokens: int) -> bool:
-    least = FRESH_BLOCKS * max(block_tokens, BLOCK_TOKENS_MIN)
-    return agent.cached_tokens >= 0 and agent.prompt_tokens - agent.cached_tokens >= least
 
 
 def _bin(idle_s: float) -> int:
