@@ -90,9 +90,7 @@ def main() -> None:
     ends_s = time.monotonic() + asked.limit
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         lines = list(pool.map(lambda job: play(*job, trace, ends_s), jobs))
-    print(
-        "slowdown p99, p50, short steps, with pauses, steps/s, lanes used, longest stall, turns/h"
-    )
+    print("slowdown p99, p50, short steps, with pauses, steps/s, lanes, longest stall, turns/h")
     for n, run in enumerate(asked.runs):
         count = len(asked.seed or [1])
         print(f"{run}:", " | ".join(lines[n * count : (n + 1) * count]))
