@@ -163,3 +163,23 @@ async def test_a_starved_host_does_not_wait_for_a_calm_that_it_prevents(c, monke
     c.hosts["host-0"]._owned_shards.recovering = lambda: True
     with starved(c, ["host-0"]):
         assert await moves_in(c, 60) == 21
+
+
+def test_many_others_have_room_for_one_hosts_work_although_they_lag():
+    assert weights(100, lambda now, weight: 0.1, [0.02] * 8)[-1] == 1
+    assert weights(100, lambda now, weight: 0.07, [0.02] * 8) == [64]
+
+
+@pytest.mark.parametrize(("lags", "within_s"), [(True, 20), (False, 50)])
+@simulated(hosts=3, shards=66)
+async def test_a_host_sheds_what_it_inherited_in_a_cell_that_is_never_calm(
+    c, monkeypatch, lags, within_s
+):
+    c.kill("host-2")
+    await reach(lambda: shard_counts(c) == [33, 33])
+    monkeypatch.setattr(OwnedShards, "working_sessions", lambda self, n: 4 * (n in self.managers))
+    c.start("host-2")
+    await reach(lambda: "host-2" in c.hosts)
+    c.hosts["host-2"]._owned_shards.recovering = lambda: True
+    with starved(c, ["host-0"] * lags):
+        await reach(lambda: len(c.hosts["host-0"].shards) <= 22, within_s)

@@ -119,6 +119,11 @@ class Peers:
     def lag_s(self) -> float:
         return self._weight.lag_s
 
+    @property
+    def is_behind(self) -> bool:
+        """It lags far more than the others, and has yet to ask for less."""
+        return self._weight.is_behind
+
     def _asks_for(self) -> int:
         return ceil(self._weight.value * self._budget.share.value)
 

@@ -10,6 +10,8 @@ SAMPLE_S = 1.0
 LATE_S = 0.01
 """A step passes through its host's loop several times, so a longer lag shows in short steps."""
 SLOWER = 4
+MANY = 8
+"""So many others can carry one host's work although they lag too, since each gets little of it."""
 SLOW_SAMPLES, SAMPLES = 4, 6
 REST_SAMPLES, REST_SAMPLES_MAX = 30, 480
 
@@ -35,6 +37,10 @@ class Weight:
         """The rest that it needs to return to the weight at which it was last slow."""
         self._returning = False
 
+    @property
+    def is_behind(self) -> bool:
+        return sum(self._slow) >= SLOW_SAMPLES
+
     def on_tick(self, late_s: float, replay_s: float, now: float) -> bool:
         """Returns whether that has ended a sample. A pause, however long, spoils only one.
 
@@ -52,10 +58,11 @@ class Weight:
 
         A host that has yet to get down to its share does not ask for less."""
         usual_s = median_high(others_s or [self.lag_s])
-        self._slow.append(usual_s < LATE_S and self._unexcused_s > max(LATE_S, SLOWER * usual_s))
+        have_room = usual_s < LATE_S or len(others_s) >= MANY
+        self._slow.append(have_room and self._unexcused_s > max(LATE_S, SLOWER * usual_s))
         keeps_up = self.lag_s <= max(LATE_S / SLOWER, 1.5 * usual_s)
         self._rested = self._rested + 1 if keeps_up else max(self._rested - 1, 0)
-        if sum(self._slow) >= SLOW_SAMPLES and self.value > 1 and not has_surplus:
+        if self.is_behind and self.value > 1 and not has_surplus:
             if self._returning:
                 self._rest = min(2 * self._rest, REST_SAMPLES_MAX)
             self._too_much = self.value

@@ -34,6 +34,8 @@ ROUNDS_OFFERED = 3
 BALANCE_GAP_S = 1.0
 """Balancing begins once no shard has moved or been replayed, and no host has come or gone, for this
 long. Its later rounds wait only for the replays, unless those are slow."""
+BALANCE_WAIT_S_MAX = 30.0
+"""A large cell is seldom calm, so a host that has had too many shards for this long goes ahead."""
 DRAIN_GAP_MAX_S = 2.0
 """A round of a drain, or of a slow host, waits only for the replays, and at most this long."""
 LEAVING_S = 10.0
@@ -106,6 +108,8 @@ class Ownership:
         self._offers: dict[int, offers.Offer] = {}
         self._poked = asyncio.Event()
         self._now = asyncio.get_running_loop().time
+        self._even_s = self._now()
+        """When it last had no more than its share."""
 
     @property
     def all_owned(self) -> bool:
@@ -206,10 +210,11 @@ class Ownership:
         self._offers = offers.still_fitting(self._offers, spare, lacks)
         self._standbys.offer(self._offers)
         if surplus <= 0:
-            self._in_rounds = False
+            self._in_rounds, self._even_s = False, self._now()
         elif me not in lacks or not (orphans or self._now() < self._left_s + LEAVING_S):
             order = self._in_order_of_keeping(mine, lacks)
-            if slow := 0 < hosts.get(me, 0) < max(hosts.values()):
+            weight = hosts.get(me, 0)
+            if slow := weight > 0 and (weight < max(hosts.values()) or self._peers.is_behind):
                 # One session may be what slows it, and would slow each next owner in turn.
                 order.remove(busiest := max(order, key=self._holder.most_steps))
                 order.insert(0, busiest)
@@ -245,7 +250,8 @@ class Ownership:
         if me in lacks and not slow:
             stretch = self._peers.monitor.detector.limit_s(now) / SUSPECT_S
             gap_s = HEARTBEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
-            due = calm_s > gap_s * stretch and placement.next_giver(lacks) == me
+            is_overdue = now > max(self._even_s + BALANCE_WAIT_S_MAX, self._round_s + BALANCE_GAP_S)
+            due = (calm_s > gap_s * stretch or is_overdue) and placement.next_giver(lacks) == me
         elif (slow or self._holder.draining()) and not self._must_leave():
             due = calm_s > HEARTBEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
         else:
