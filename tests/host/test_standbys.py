@@ -173,3 +173,20 @@ async def test_a_host_that_asks_for_fewer_shards_hands_them_over_with_copies(c):
     await reach(lambda: len(c.hosts["host-0"].shards) == 1)
     await finish(c, sessions)
     assert c.counters()["copies_used"] >= 9 and not c.counters()["copies_lacking"]
+
+
+@simulated(slots=200, hosts=4, shards=48)
+async def test_a_drain_gives_each_shard_to_its_standby_whoever_lacks_most(c):
+    sessions = await open_crews(c, ids_on(c, "host-0", 30))
+    await asyncio.sleep(20)
+    c.kill("host-3")
+    await asyncio.sleep(8)
+    c.hosts["host-1"]._owned_shards.recovering = lambda: True  # So no balance begins.
+    c.start("host-3")
+    await reach(lambda: "host-3" in c.hosts and c.hosts["host-3"].ready)
+    owner, hosts = c.hosts["host-0"], {it._ctx.incarnation: it for it in c.hosts.values()}
+    heirs = {n: hosts[name] for n in owner.shards if (name := owner._feeder.heir_of(n))}
+    await owner.drain()
+    await asyncio.sleep(0.3)
+    assert len(heirs) > 8 and all(shard in heir.shards for shard, heir in heirs.items())
+    await finish(c, sessions)

@@ -119,7 +119,7 @@ class Host:
             ctx, rt, self._owned_shards, self._open_ledger, program.versions()
         )
         self._cleanup = Cleanup(ctx, rt, peers, self._open_ledger)
-        self._feeder = Feeder(rt, ctx.incarnation, peers.heirs)
+        self._feeder = Feeder(rt, ctx.incarnation, peers.heirs, ctx.cpu_s)
         self._ownership = Ownership(
             ctx, peers, self._owned_shards, self._feeder, self._stopping.must_leave, self._on_moved
         )

@@ -15,18 +15,25 @@ class Offer(NamedTuple):
 
 
 def still_fitting(
-    offers: Mapping[int, Offer], spare: Collection[int], lacks: Mapping[str, int]
+    offers: Mapping[int, Offer], spare: Collection[int], lacks: Mapping[str, int], drains: bool
 ) -> dict[int, Offer]:
+    """A host that `drains` has no time to make copies again, so any fit heir will do."""
     kept, taken = dict[int, Offer](), Counter[str]()
     for shard, offer in offers.items():
-        if shard in spare and taken[offer.heir] < lacks.get(offer.heir, 0):
+        has_room = offer.heir in lacks and (drains or taken[offer.heir] < lacks[offer.heir])
+        if shard in spare and has_room:
             kept[shard] = offer
             taken[offer.heir] += 1
     return kept
 
 
-def heir_for(standby: str, offers: Mapping[int, Offer], lacks: Mapping[str, int]) -> str:
-    """The shard's standby if that lacks a shard, or else the host that lacks most, if any does."""
+def heir_for(
+    standby: str, offers: Mapping[int, Offer], lacks: Mapping[str, int], drains: bool
+) -> str:
+    """The shard's standby, if that lacks a shard or the owner `drains`. Or else the host that lacks
+    most, if any does."""
+    if drains and standby in lacks:
+        return standby
     left = Counter(lacks)
     left.subtract(offer.heir for offer in offers.values())
     lack, neediest = max(((count, name) for name, count in left.items()), default=(0, ""))

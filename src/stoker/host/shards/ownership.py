@@ -207,7 +207,7 @@ class Ownership:
         surplus = -lacks.get(me, -len(mine))
         self._peers.has_surplus = surplus > 0
         spare = mine & self._holder.held().keys() if self._offers and surplus > 0 else ()
-        self._offers = offers.still_fitting(self._offers, spare, lacks)
+        self._offers = offers.still_fitting(self._offers, spare, lacks, self._holder.draining())
         self._standbys.offer(self._offers)
         if surplus <= 0:
             self._in_rounds, self._even_s = False, self._now()
@@ -291,7 +291,8 @@ class Ownership:
     def _offer(self, shards: list[int], sessions: float, lacks: dict[str, int]) -> None:
         for shard in reversed(shards):
             if sessions > 0 and (count := self._holder.working_sessions(shard)):
-                if heir := offers.heir_for(self._standbys.heir_of(shard), self._offers, lacks):
+                standby = self._standbys.heir_of(shard)
+                if heir := offers.heir_for(standby, self._offers, lacks, self._holder.draining()):
                     self._offers[shard] = offers.Offer(heir, self._now())
                 sessions -= count
         self._standbys.offer(self._offers)

@@ -33,7 +33,9 @@ GROWTH_BYTES_MAX = 2 * MIB
 """More for one session in one update would hold both loops up, so it is sent whole later."""
 AGAIN_BYTES_PER_S = 200_000
 """A session whose copy has ended waits this long for its size before it gets another."""
-SLICE_GAP_S = 0.005
+SLICE_GAP_S, STRETCH_S_MAX = 0.005, 0.015
+"""In each turn of the loop, packing gets as much time as all else has had, up to the second. With
+one slice a turn, a busy host would send only a history or two a second."""
 
 
 @dataclass(slots=True, eq=False)
@@ -99,10 +101,15 @@ def _unrun(session: SessionState) -> dict[str, int]:
 
 class Feeder:
     def __init__(
-        self, runtime: Runtime, incarnation: str, hosts: Callable[[], Mapping[str, tuple[str, int]]]
+        self,
+        runtime: Runtime,
+        incarnation: str,
+        hosts: Callable[[], Mapping[str, tuple[str, int]]],
+        cpu_s: Callable[[], float],
     ) -> None:
         """`hosts` gives the address and the weight of each other host that may take shards."""
         self._rt, self._incarnation, self._hosts = runtime, incarnation, hosts
+        self._cpu_s, self._stretch_ends_s = cpu_s, 0.0
         self._links: dict[str, _Link] = {}
         self._shards: dict[ShardState, _Followed] = {}
         self._offers: dict[int, Offer] = {}
@@ -376,6 +383,13 @@ class Feeder:
                     return session
         return None
 
+    async def _breathe(self, is_hurried: bool) -> None:
+        """A copy that can wait gets a quarter of that time."""
+        if (left_s := self._cpu_s()) >= self._stretch_ends_s:
+            await asyncio.sleep(0 if is_hurried else SLICE_GAP_S)
+            others_s = (self._cpu_s() - left_s) / (1 if is_hurried else 4)
+            self._stretch_ends_s = self._cpu_s() + min(others_s, STRETCH_S_MAX)
+
     async def _send_history(self, followed: _Followed, session: SessionState) -> None:
         """The records that commit meanwhile go out as usual, and wait for it at the standby."""
         link, shard, history = followed.link, followed.shard, session.history
@@ -394,12 +408,11 @@ class Feeder:
                 link.update.part = Part(copy.serial, data, not size and place == len(parts))
                 self._send(link)
             if not size:
-                break
-            await asyncio.sleep(0 if shard.number in self._offers else SLICE_GAP_S)
+                copy.last_update = link.stream.sent - 1
+            await self._breathe(is_hurried=shard.number in self._offers)
             while link.stream.unacknowledged_bytes > UNACKNOWLEDGED_BYTES_MAX:
                 if followed.copies.get(session.id) is not copy:
                     return
                 await asyncio.sleep(UPDATE_S)
             if followed.copies.get(session.id) is not copy:
                 return
-        copy.last_update = link.stream.sent - 1
