@@ -22,7 +22,7 @@ I weighed two other fixes, and built neither. To keep the old bytes under a seco
 
 **A file's checkpoint has the digest too, and so does the name of its manifest.** A fork after a second upload got the new bytes, and the old value's `drop` deleted them. A check in the sandbox would have covered only forks. A digest in the `Kept` record would have had to pass through rows, pins, links and the answers of other cells. The manifest's name already goes to all of those, so its label now ends with 96 bits of the digest. The host computes that as an upload's parts come, and reads the earlier parts again only after a takeover.
 
-**A drop waits for the earlier calls that may need the file.** The agent knows which were given it, directly or through a future, and so the rule is the same in every replay. To wait for all earlier calls was simpler, but an awaited drop would then stand behind an unrelated test run, or for ever behind a child that never ends. Every earlier call of a model does count, because a worker may have dropped a chat's messages, and to look would cost a replay.
+**A drop waits for the earlier calls that may need the file.** The agent knows which were given it, directly or through a future, and so the rule is the same in every replay. To wait for all earlier calls was simpler, but an awaited drop would then stand behind an unrelated test run, or for ever behind a child that never ends. Every earlier call of a model, and every child that was given a chat, does count, because a worker may have dropped a chat's messages, and to look would cost a replay.
 
 **`__init__` gets its files whenever it may run.** The host cannot know whether a sandbox still has the object. But one that has not must ask for the state, so the files go with every call that has a state or is the first.
 

@@ -51,6 +51,15 @@ def declare(app):
         return await size_of(file, slowly(None))
 
     @app.agent
+    async def asker(chat: stoker.Chat, after: stoker.File | None = None) -> str:
+        await slowly(None)
+        return await chat.ask("first")
+
+    @app.agent
+    async def borrower(viewer: Viewer) -> int:
+        return await viewer.measure(slowly(None))
+
+    @app.agent
     async def look(how: str) -> str | int:
         file = await (coming := picture())
         unrelated = slowly(None, 10_000)
@@ -66,6 +75,11 @@ def declare(app):
                 answer = size_of(slowly(file))
             case "init":
                 answer = Viewer(coming).measure(slowly(None))
+            case "lent chat" | "lent chat later":
+                (chat := model.chat()).add(file)
+                answer = asker(chat, slowly(None) if "later" in how else None)
+            case "lent object":
+                answer = borrower(Viewer(file))
             case "child":
                 answer = child(file)
         await file.drop()
@@ -88,10 +102,14 @@ def declare(app):
                 stoker.emit(failure.kind)
 
 
-ANSWERS = dict.fromkeys(["tool", "future", "passed on", "init", "child"], len(png("a")))
+ANSWERS = dict.fromkeys(
+    ["tool", "future", "passed on", "init", "child", "lent object"], len(png("a"))
+)
+ANSWERS |= dict.fromkeys(["lent chat", "lent chat later"], seen(image("a"), "first"))
+ANSWERS["chat"] = seen("first", image("a"))
 
 
-@pytest.mark.parametrize("how", ["chat", *ANSWERS])
+@pytest.mark.parametrize("how", ANSWERS)
 @simulated()
 async def test_a_drop_waits_for_the_earlier_calls_that_need_the_file_and_no_others(c, how):
     declare(c.app)
@@ -100,7 +118,7 @@ async def test_a_drop_waits_for_the_earlier_calls_that_need_the_file_and_no_othe
     await asyncio.sleep(2)
     await crash_hosts(c)
     async with asyncio.timeout(200):
-        assert await session.result() == ANSWERS.get(how, seen("first", image("a")))
+        assert await session.result() == ANSWERS[how]
     assert not [each for each in await session.checkpoints() if "@" not in each.name]
 
 

@@ -49,23 +49,26 @@ def is_held_by(checkpoint: Checkpoint, manifest: str) -> bool:
 
 
 def _users(checkpoint: Checkpoint, calls: Iterable[Work]) -> list[Work]:
-    """Those that were given it, or a future of such a call. Any chat may hold a file, and a worker
-    does not keep a chat's messages, so every call of a model counts as a file's user."""
+    """Those that were given it, or an object that was, or a future of such a call. A worker does
+    not keep a chat's messages, so every chat counts as holding every file."""
     users: dict[Work, None] = {}
 
     def uses(work: Work) -> bool:
         call = work.call
         given = [call.args, call.object.init_args if call.object else b""]
+        has_a_chat = call.kind is CallKind.MODEL or bool(call.chats)
         for hole in work.holes:
             if (maker := hole._work) and (maker in users or (maker.local and uses(maker))):
                 return True
-            given.append(getattr(hole, "_data", b""))
-        return any(checkpoint.name in names_in(each) for each in given)
+            given.append(data := getattr(hole, "_data", b""))
+            has_a_chat |= bool(getattr(data, "chat", None))
+        # An object that is lent has its arguments in a string.
+        is_given = any(checkpoint.name in names_in(it.replace(b'\\"', b'"')) for it in given)
+        return is_given or (has_a_chat and bool(checkpoint.sha256))
 
     for work in calls:
-        is_a_files_chat = checkpoint.sha256 and work.call.kind is CallKind.MODEL
         is_unsent_rewind = work.started < 0 and is_rewind(work.call)
-        if is_a_files_chat or is_unsent_rewind or (work.call.kind in _MAY_USE and uses(work)):
+        if is_unsent_rewind or (work.call.kind in _MAY_USE and uses(work)):
             users[work] = None
     return [*users]
 
@@ -97,7 +100,7 @@ def _last_save(self: object) -> None: ...
 
 METHODS = {CHECKPOINT: _checkpoint, REWIND: _rewind, TAKE_UP: _take_up, LAST_SAVE: _last_save}
 """Every class with a directory is given these."""
-_MAY_USE = CallKind.TOOL, CallKind.METHOD, CallKind.AGENT
+_MAY_USE = CallKind.MODEL, CallKind.TOOL, CallKind.METHOD, CallKind.AGENT
 _SETS_A_NAME, _TAKES_FILES = (f".{CHECKPOINT}", f".{TAKE_UP}"), (f".{REWIND}", f".{TAKE_UP}")
 
 
