@@ -31,6 +31,8 @@ Only an agent could see a workspace's files. To show a diff, an app had to wake 
 
 All the sessions share one template, so the later reads find its manifest cached. A session with files of its own is nearer to the first row.
 
+A later run, with 1,000 sessions on ext4, gave 28 ms (41 at worst) and 15 ms (56). It came before hosts began to [fetch only a small file's frames](fast-forks.md#rewinds).
+
 ## Large manifests
 
 A host decoded a manifest in one piece on its loop, and a thread would not have helped, since the decoder holds the interpreter's lock. A manifest is now stored in frames of 2,000 paths, and the host pauses after each. These are milliseconds of CPU in one run, with the blobs in memory:

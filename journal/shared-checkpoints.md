@@ -29,6 +29,8 @@ The simulator's check of custody learned about links first. It catches four sabo
 
 The audit's probe `checkpoints_through_power_cuts` runs real nodes on a disk of its own, which it shuts down without a flush. After five cuts and 59 forks, all 42 confirmed names restored exactly, no tenant got another's files, and deleting every session freed every blob. `shared_checkpoints` found the same after 66 forks among kills, an emptied member, moves between cells and a restore. Each has passed once.
 
+Those probes compared only the bytes of a dozen files, and made no rewind. Each session now also has a tree of 700 files with a hard link, which sandboxes clone. It forks that, spoils the fork, rewinds it and exports a file. Every path's mode and time are compared too, and the sandboxes' directories must be gone at the end. Both probes passed in their one run, after 51 and 43 forks. `shared_checkpoints` failed when a clone was made to lose one nanosecond (`--without clone-times`).
+
 A tester found two bugs in the first version, which are fixed:
 
 - After a rewind, a cancelled call lost its work. The new worker had never learned that its class keeps such work.
@@ -36,7 +38,7 @@ A tester found two bugs in the first version, which are fixed:
 
 ## Measured
 
-In one run of `benchmarks/templates.py`, 300 sessions began from a template of 200 MB in 3,000 files, and each wrote one small file. After the template's deletion, a member's blobs took 1.017 times one copy, which is 70 MB once compressed. Each session added one block of 4 KB. At that rate 1,000 sessions would take 1.06 times, against a target of 1.1, but that size was not run. The ledger's own records are not counted.
+In one run of `benchmarks/templates.py`, 300 sessions began from a template of 200 MB in 3,000 files, and each wrote one small file. After the template's deletion, a member's blobs took 1.017 times one copy, which is 70 MB once compressed. Each session added one block of 4 KB. A later run of 1,000 sessions, on ext4, gave 1.057 times, against a target of 1.1. The ledger's own records are not counted.
 
 ## What is left
 
