@@ -200,6 +200,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [The slots that a pool wants](slots-wanted.md)
 - [What tenants hold, added up over many hosts](sums-of-many-hosts.md)
 - [Making a watched token cheap](cheap-tokens.md)
+- [A shorter way for live text, and what many processes cost](short-path-of-text.md)
+- [Long chats on model nodes](long-chats-on-model-nodes.md)
 - [A server must serve its pool's model](the-pool-s-model.md)
 - [Servers that do not say what they are](unknown-servers.md)
 - [Model servers that fail in part](unsound-servers.md)

@@ -67,3 +67,29 @@ A listener on loopback keeps TCP's window at 64 KB, to bound the memory of waiti
 The p99 is that of requests which are new to their host. They wait for the tenant's one parser process, which takes 15 to 25 ms for each and has a low priority.
 
 What is left, in order: let a tenant use idle parser processes; keep the chained digests with the known messages; read larger pieces once an upload has room; and make a key's fingerprint from known prefixes, since requests with idempotency keys are still read whole.
+
+## On a quiet machine
+
+Three runs of `benchmarks/gateway_calls.py --seconds 7`, with each target on four cores, while [another benchmark](short-path-of-text.md#what-it-gained) used the machine's others:
+
+| | Stoker | `smg` | Target |
+|---|---|---|---|
+| A known chat of 2 MB, CPU in ms | 14.8, 13.6, 15.1 | 24.1, 23.1, 26.4 | Half: **missed**, at 0.57 to 0.61 |
+| Its p99, ms | 120, 105, 113 | 103, 97, 109 | 130 |
+| With a quarter of the requests new to their host, p99 | 217, 188, 197 | 104, 81, 101 | 130: **missed** |
+| A token, with 1,000 streams, µs | 39.1, 39.5, 41.6 | 37.4, 36.3, 41.3 | 0.7: **missed**, at 1.01 to 1.09 |
+
+The commit before [the shorter way for text](short-path-of-text.md) had the same ratios: 0.54 to 0.58, and 1.04 to 1.12. So the earlier 0.75 and 1.3 were mostly the busy machine's.
+
+**A token.** Of 40 µs, hosts take 15, the model node 11 and the ledger 13. The idle cluster alone is 0.27 cores, or 10 µs at this load, and the target is 27. A piece has three tokens here. By the profiles, I estimate 7 µs a token for its read and its write, and 8 for each call's own work. So those three leave 2 µs for all else. Without the idle cluster the ratio is 0.8.
+
+**A known chat.** Of 14.5 ms, the idle cluster is 1.6 and the bill 2. Without the first, the ratio is 0.52. Nearly half of a host's time is reading the body, which comes in segments of 1,448 bytes and a window of 64 KB. Those bound the memory of waiting uploads on loopback.
+
+**The p99.** In a log of 500 requests, thirteen of the slowest fourteen were new to their host. Such a parse took 14 ms at least, 38 at the median and 109 at most, since eight clients of one tenant share three workers of low priority on each host.
+
+Two more designs gained nothing that I could measure, and are in `experiments/gateway`:
+
+| Design | Result |
+|---|---|
+| Gather 256 KB of a body before aiohttp sees it | Reading fell from 47 to 44% of a host's profile. I had blamed Python for the reads, and they are the kernel's |
+| Pass parse jobs through a file in memory, and not through a socket | A p99 of 223, 189, 141 and 128 ms, against 138, 146, 152 and 219, on a busy machine |

@@ -126,14 +126,14 @@ class Proxy:
         self.flowing.set()
         self.writers = []
 
-    async def start(self, rig, url):
+    async def start(self, rig, url, port=0):
         async def accept(reader, writer):
             far_reader, far_writer = await asyncio.open_connection(*split_address(url[7:]))
             self.writers += [writer, far_writer]
             rig.spawn(self._pump(reader, far_writer))
             rig.spawn(self._pump(far_reader, writer))
 
-        server = await asyncio.start_server(accept, "127.0.0.1", 0)
+        server = await asyncio.start_server(accept, "127.0.0.1", port)
         rig.spawn(server.serve_forever())
         return f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
 

@@ -63,6 +63,17 @@ async def test_a_stream_goes_back_when_the_owner_stops(rig):
     await watch(rig.url, stop)
 
 
+async def test_a_stream_goes_back_when_the_owner_falls_silent(rig):
+    owner, proxy = Meddling(rig.host, lambda request, ask: ask(request)), Proxy()
+    await proxy.start(rig, await rig.front(owner), split_address(rig.ctx.node.http)[1])
+
+    async def silence():
+        await wait_for(lambda: owner.seen)
+        proxy.flowing.clear()
+
+    await watch(rig.url, silence)
+
+
 async def test_a_stream_stays_if_the_owner_is_out_of_reach(rig):
     await watch(rig.url)
 
