@@ -100,6 +100,16 @@ class Requests(web.RequestHandler):
         super().connection_made(transport)
         self._census.add(self)
 
+    @property
+    def _handler_waiter(self) -> asyncio.Future[None] | None:
+        """As a server stops, aiohttp sets this when the handler ends, even if it has timed out."""
+        waiter = self._awaits_handler
+        return None if waiter is None or waiter.done() else waiter
+
+    @_handler_waiter.setter
+    def _handler_waiter(self, waiter: asyncio.Future[None] | None) -> None:
+        self._awaits_handler = waiter
+
     def belong_to(self, tenant: str) -> None:
         if tenant != self.tenant and self.connected:
             self._census.remove(self)
