@@ -11,6 +11,7 @@ from stoker.errors import Refused
 from stoker.host.budget import budget, sharing
 from stoker.host.budget.holdings import InUse
 from stoker.host.budget.meter import Meter, Reading
+from stoker.host.core.events import MemoryReviewed
 from stoker.protocol.gauge import Gauge
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import crash_hosts, reach, simulated, turn
@@ -172,6 +173,40 @@ async def test_turns_that_grow_take_turns_and_all_end(c):
     sessions = [await c.user.open("grows") for _ in range(36)]
     assert await asyncio.gather(*(turn(each, 40) for each in sessions)) == [SIZE] * 36
     assert budget.SPENT < c.fullest < 1 and c.counters()["rations_given"]
+
+
+@simulated(hosts=1, policy="blind")
+async def test_a_ration_ends_with_its_turn(c):
+    @c.app.tool
+    async def piece() -> str:
+        return "x" * 20_000
+
+    @c.app.agent
+    async def napper() -> int:
+        await asyncio.sleep(5)
+        await piece()
+        await asyncio.sleep(40)
+        return len(await piece())
+
+    await begin(c)
+    session, rt = await c.user.open("napper"), c.hosts["host-0"]._rt
+    rt.handle(MemoryReviewed(40_000, is_short=True))
+    await asyncio.sleep(20)
+    rt.handle(MemoryReviewed(MEMORY, is_short=False))
+    async with asyncio.timeout(60):
+        assert await session.result() == 20_000
+
+
+@simulated(hosts=1, policy="blind")
+async def test_a_session_that_is_too_large_for_now_keeps_no_other_out(c):
+    await begin(c)
+    await fill(c, 100, most=13)
+    its = c.hosts["host-0"]._rt.budget
+    large, small = its.reserve(MEMORY // 2), its.reserve(SIZE)
+    await asyncio.sleep(budget.WAIT_S_MAX + 2)
+    assert small.done() and not (large.done() or its.is_awaited)
+    its.release(small)
+    await reach(large.done, 300)
 
 
 @pytest.mark.parametrize(("bytes_for_each", "size"), [(222, SIZE), (1, MEMORY)])

@@ -37,6 +37,8 @@ LOAD_REVIEWS = 5
 """The load is a mean over about this many."""
 WAIT_S_MAX = 10.0
 """A request is refused after this long. Its session keeps its place."""
+LARGE = 0.1
+"""A session that needs over this share lets the others pass once it has waited for that long."""
 COPIES_MIN, COPIES_MAX = 2.0, 3.0
 """A session that is being loaded takes about so many times its weight. A host that has measured
 more or less has few sessions to go by."""
@@ -49,7 +51,7 @@ IN_LINE = "{} is short of CPU, so {} of its turns wait for others to end. Add ho
 class Room(asyncio.Future[None]):
     """Memory for a session that is to be loaded. It is done once the session may have that."""
 
-    size = 0
+    size, asked_s = 0, 0.0
 
 
 class Budget:
@@ -83,6 +85,7 @@ class Budget:
         self._working = 0.0
         """The count of working sessions, as a mean over the same time as the load."""
         self._waiting = deque[Room]()
+        self._passed: list[Room] = []
 
     def _own_share(self, more: int = 0) -> float:
         size = self.gauge.memory_used + self._promised + self._loading + more
@@ -119,13 +122,13 @@ class Budget:
 
     def hurry(self, room: Room) -> None:
         """It is for a session that is to be ended, so it may use the last of the memory."""
-        if not room.done() and self._own_share(room.size) <= FULL:
-            self._loading += room.size
-            room.set_result(None)
+        if self._own_share(room.size) <= FULL:
+            self._give(room)
 
     def reserve(self, weight: int) -> Room:
         """Rooms are given in the order of asking. Each must be released, given or not."""
         room = Room()
+        room.asked_s = self._now()
         room.size = int((SESSION_BYTES + AGENT_BYTES + weight) * self._copies())
         self._waiting.append(room)
         self._let_in()
@@ -199,9 +202,11 @@ class Budget:
         load = gauge.load + gauge.inherits_load
         is_near = load > LOAD_MAX / 2 and self.lag_s() >= LAG_S_MIN
         self.sessions_by_load = self._working * LOAD_MAX / load if is_near else inf
+        self._let_passed_in()
         self._let_in()
         self._ration()
-        waiting = sum(not room.done() for room in self._waiting) + self._state.turns_rationed
+        waiting = sum(not room.done() for room in (*self._waiting, *self._passed))
+        waiting += self._state.turns_rationed
         self._warn("memory", SHORT, needs * (needs > REFUSE_FROM))
         self._warn("no memory", SPENT_MEMORY, waiting)
         self._warn("turns", IN_LINE, in_line)
@@ -227,7 +232,25 @@ class Budget:
         return max(count * (1 + (REFUSE_FROM - needs) / grows), 1)
 
     def _let_in(self) -> None:
-        while self._waiting and (self._waiting[0].done() or self._fits(self._waiting[0].size)):
-            if not (room := self._waiting.popleft()).done():
-                self._loading += room.size
-                room.set_result(None)
+        while self._waiting:
+            if (room := self._waiting[0]).done() or self._fits(room.size):
+                self._give(self._waiting.popleft())
+            elif self._now() > room.asked_s + WAIT_S_MAX and room.size > self._large_bytes:
+                self._passed.append(self._waiting.popleft())
+            else:
+                return
+
+    def _let_passed_in(self) -> None:
+        for room in self._passed:
+            if self._fits(room.size):
+                self._give(room)
+        self._passed = [room for room in self._passed if not room.done()]
+
+    @property
+    def _large_bytes(self) -> float:
+        return LARGE * self.gauge.memory_limit
+
+    def _give(self, room: Room) -> None:
+        if not room.done():
+            self._loading += room.size
+            room.set_result(None)

@@ -29,6 +29,11 @@ class Rations:
             is_rationed = self._are_in_force and not session.is_gateway
             session.tree.size_max = (session.history.size + self._first_bytes) * is_rationed
 
+    def on_ended(self, session: SessionState) -> None:
+        """After a long sleep, only a step begins the next turn, so that one must not be held."""
+        if session.tree is not None:
+            session.tree.size_max = 0
+
     def review(self, room: float, is_short: bool) -> None:
         """The sessions' histories may grow by `room` in all. Rations last until the host is no
         longer short and none waits for more, since those might otherwise all grow at once."""

@@ -58,6 +58,7 @@ class Turns:
             state.slowdowns.add(turn.slowdown)
         del state.working[session.uid]
         self.line.on_ended(session)
+        self.rations.on_ended(session)
         session.turn, session.quiet_since = None, session.history.updated_at
         quiet_s = session.wall(state.now, state.wall) - session.quiet_since
         if finished or session.finishing or not session.turn_s:  # or it has only been replayed
