@@ -1,5 +1,7 @@
 # A host that is short of CPU
 
+This was the first rule. [The budget](host-budget.md#load) has since lowered its threshold, and applied it to turns.
+
 **The problem.** The door knew only of the pools. Hosts that were offered several times what they could do admitted nearly all of it, and every step then waited 5 to 6 s for its host.
 
 **The rule.** A host is *behind* if, for a second, most of its timers were over 100 ms late, or an ordinary worker never ran out of work. It then limits its working sessions to 95% of those that it has, and raises

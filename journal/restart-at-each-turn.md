@@ -42,11 +42,35 @@ So a restart was never slow. What it gained is its bytes, its cache and its obje
 
 **A home is carried by content** (`core/homes.py`). The coding example asks a copy and carries the original, so the chat that was cached is not the one that is carried. The next run's first chat that shares most of the cached text takes over its name.
 
-**A framework's conversation is carried as a chat** beside its own history (`integrations/carrying.py`). That one mechanism keeps its home, and the reasoning and signatures that the framework dropped. It stores the text twice, which compression hides in the record and not in memory. Carrying only the chats that a run had used lost the signatures of an agent that skipped a turn, and carrying all never freed a compacted history. So a chat is carried while the arguments hold one of its replies. Its prompts are named afresh by their words. At first they kept their stored names, as in any other chat, and a version that renamed one parked a session for a chat that its author had never seen.
+**A framework's conversation is carried as a chat** beside its own history (`integrations/carrying.py`). That one mechanism keeps its home, and the reasoning and signatures that the framework dropped. Carrying only the chats that a run had used lost the signatures of an agent that skipped a turn, and carrying all never freed a compacted history. So a chat is carried while the arguments hold one of its replies. Its prompts are named afresh by their words. At first they kept their stored names, as in any other chat, and a version that renamed one parked a session for a chat that its author had never seen.
 
 **New code is offered at a run's start**, and no longer judged at the last run's end. So one mechanism serves a restart and a wake. The run reads its arguments under both versions, runs none of the agent's code, and ends in an `Upgraded` record. The offer has the carried snapshots, so a class that cannot load one declines. If the old version is gone, the new one must take the arguments as it would a client's, which refuses dropped fields and changed values. The host then gives up the sandbox, which saves what background jobs wrote. A host may be lost before that, so the sandbox also restores any object that is called under another version.
 
 The first version took the offer and ended the rest in one record. So new code that returned at once ended a waiting session, which the same deploy under the old version's name would have parked. `History.moved_at_rest` now holds such a run to the same trial.
+
+## A framework's history quotes its chat
+
+A sampling profile of a framework's wake had shown no one cause. A trace of single wakes at 20 MB did: the history and the carried chat are the same text, so everything on the way to the worker was done twice. The host also joined the arguments into a third copy.
+
+Now the run looks for each long string of the chat in the restart's arguments, and stores the place in its stead (`encoding/quoting.py`). It compares bytes, so it needs to know nothing of a framework, and a miss only costs space. Pydantic AI's history is JSON within a string, so it is matched with one more level of escapes. The pieces between quotes are stored as strings, since a match may fall anywhere and what is left need not be JSON.
+
+| One wake of the Agents SDK at 20 MB, ms | Before | After |
+|---|---|---|
+| Fetching and unpacking | 154 | 57 |
+| Sending the run to its worker | 27 | 20 |
+| Reading the arguments | 55 | 42 |
+| Decoding the carried chat | 49 | 46 |
+| The message's commit, and finding the chat that a request continues | 22 | 16 |
+| The framework's own code | 91 | 53 |
+| The model call, of which the test's server takes 34 to 44 | 51 | 64 |
+| Encoding the restart's arguments, in the step that emits the answer | 30 | 31 |
+| All | 482 | 329 |
+
+The framework's own row did not change, so it shows the noise. Medians of five were 0.57, 0.55 and 0.69 s before for the SDK, LangGraph and Pydantic AI, on four cores, and 0.37, 0.43 and 0.75 s after, on two. Pydantic AI gains nothing in time, since escaping the text again takes the 50 ms that were saved. Finding the quotes takes 50 to 70 ms after the answer, in the worker, and the host's loop is spared about 30.
+
+**The target of 0.3 s is missed by all three, and Pydantic AI cannot meet it:** its own code takes 280 to 540 ms to validate, convert and dump such a history. The other two leave Stoker 90 to 180 ms beside their own code and the model call, and it takes about 210. I looked at comparing encoded messages in place of decoding the chat. That would save 25 ms in this benchmark, which has few replies, and nothing in a real chat, where restoring each reply needs the message before it.
+
+The misses of children were the machine's. On cores of their own, the same code took 0.16 and 0.20 s at 2 MB with no restart, and 0.22 s at 20 MB with restarts.
 
 ## Months in ten minutes
 
@@ -59,6 +83,6 @@ The first version took the offer and ended the rest in one record. So new code t
 
 ## What is left
 
-- A framework's history of 20 MB takes two to three times its target. A profile of the Agents SDK at 8 MB showed no one cause: the text is joined, piped, scanned, decoded and encoded in a dozen places, none over about a sixteenth of the host's time. At 20 MB, the worker's largest parts were the framework's own code, decoding the arguments, and decoding the carried chat to compare it with them. I removed one check of the arguments and two copies, and the gain was lost in the noise: the SDK took 0.60 s, LangGraph 0.72 and children 0.41, on a machine whose load was 35 to 90. To reach 0.3 s, a framework would have to be given its history without decoding it.
+- A framework's history of 20 MB [misses its target](#a-frameworks-history-quotes-its-chat).
 - A reworded prompt, `was=` and a framework each make the worker fetch a chat's text.
 - A change of version ends a workspace's shell and background jobs, since the object is restored under its new class.

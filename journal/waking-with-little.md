@@ -35,6 +35,26 @@ Twenty working chats of 2 MB, made of results of 40 KB, added 2.1 MB each to the
 
 `production-mixed` at 0.005, on one host and four cores, ran once before and once after this and [the changes to workers](agents-apart.md). Its planners woke in 0.35 and then 0.24 s at the median, and its 200 sessions took 5.9 and then 6.2 GB, of which the sandboxes' workers had 2.2 and 2.5. The host started 121 and then 115 workers. The two runs are not equal: only the second was valid, and it had more model servers and made half as many steps again.
 
+## What a session's life costs
+
+Storing small sessions on [24 hosts](production-on-machines.md#a-rehearsal-with-sessions-of-2-mb) took 30 ms of their CPU for each, where a step takes about 1 ms. I expected to find that opening, resting or waking was dear. `benchmarks/conversations/life.py` takes one host through each phase, with turns of three tool calls and a restart:
+
+| Host's CPU, ms a session, and its commits | 50 at once | 2 at once | One at a time |
+|---|---|---|---|
+| Opening | 0.9; 0.08 | 3.0; 1.5 | 2.4; 2 |
+| A turn with no step | 1.3; 0.10 | 4.1; 2.1 | 4.1; 4 |
+| A turn of three steps | 2.2; 0.22 | 6.9; 4.3 | 9.6; 7 |
+| Resting | 0.3; 0.03 | 0.4; 0.05 | 0.6; 0.06 |
+| Waking, and a turn of three | 2.7; 0.26 | 8.4; 5.6 | 16.2; 7 |
+
+Those are single runs, and workers take a third to a half as much again.
+
+**Nothing in it is dear. A commit that nobody shares is.** A whole life is 3.4 ms on a busy host and 12.6 ms on an idle one, where each of its nine commits has a round to itself. Waking a small session adds 0.5 to 1.5 ms. The one figure of 6.6 ms is from the shortest run, and I did not repeat it. A profile at two at once is flat: commits have a quarter of it, HTTP a fifth, and no function of loading or eviction has 1%.
+
+Those 24 hosts each stored 27 sessions a second, so they shared few commits. Nearly all their requests also went through a second host, under TLS, which this benchmark lacks. I infer that this makes up the rest, and that the rate was set by how many sessions the harness had under way. A host fills its spare time with smaller batches, so 0.8 of a core did not mean that it was near its limit.
+
+A turn with no step has four commits: its message, its event, its restart and its rest. The last two come after the answer. Merging them would save a seventh of an idle host's commits and none of a busy one's, so I left them.
+
 ## What is left
 
 - Until its agent restarts, a host holds a small result twice: in the journal, and as a message of the chat.

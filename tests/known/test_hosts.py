@@ -6,6 +6,7 @@ import pytest
 
 from stoker.host.shards.ownership import Ownership
 from stoker.host.storage.history import History
+from tests.host import test_host_budget as budget
 from tests.host import test_ledger_space as space
 from tests.host.rig import reach, simulated
 from tests.host.test_containment import plant
@@ -80,3 +81,24 @@ async def test_a_host_that_is_lost_just_after_it_took_shards_costs_no_replay(c):
     c.kill("host-1")
     await asyncio.sleep(3)
     assert not c.counters()["entries_replayed"]
+
+
+@known("a session leaves memory only between turns, and these are never between two")
+@simulated(hosts=1, policy="blind")
+async def test_sessions_that_always_have_a_message_waiting_keep_no_other_out(c):
+    await budget.begin(c)
+    *busy, last = await budget.fill(c, 0.1, most=26)
+    await asyncio.sleep(130)
+
+    async def send_all(session):
+        for _ in range(5):
+            await c.client(timeout_s=None).session(session.id).send(30.0)
+
+    tasks = [asyncio.create_task(send_all(each)) for each in busy]
+    await asyncio.sleep(5)
+    tasks.append(sent := asyncio.create_task(send_all(last)))
+    await asyncio.sleep(100)
+    was_let_in = sent.done()
+    for task in tasks:
+        task.cancel()
+    assert was_let_in
