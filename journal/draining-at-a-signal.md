@@ -28,6 +28,6 @@ A rolling deploy under `production-mixed` ran 161 steps twice in 24 sessions. A 
 
 ## What is left
 
-- A session's method calls wait for its longest running one, for up to 20 s. Only a binding for each object, or for each agent, would remove that.
+- A session's method calls wait for its longest running one, for up to 20 s. [Replacing the node in place](replacing-a-node.md) avoids that.
 - A sandbox that gives up a running call at 20 s loses what that object's background programs wrote since its last call.
 - Streams of a stopping host break when it exits, and clients reconnect.

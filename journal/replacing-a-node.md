@@ -37,3 +37,24 @@ The two talk over a socket in the node's folder. `control/replacing/` has both s
 5. Only a call that needs the old copy runs in the old process, such as the save after a cancelled call.
 
 Both read the same revocations under leases of their own, so promise 3 needs no new argument. If the old process dies with objects, they wait out a lease. The new one also inherits which hosts were told that they [count for the grace](../src/stoker/protocol/grace.py). Without that, it could have extended its lease without the word of a host that believed it had a say.
+
+## What it gained
+
+These are single runs of `benchmarks/lost_hosts.py`, with hosts stopped and started in all of them. The waits leave out the gateway's clients.
+
+| | Stopped; 120 sessions on a busy machine | In place; 60 on a busy machine | In place; 480 on a quiet one |
+|---|---|---|---|
+| The longest wait before a method, s | 26.7 | 1.4 | 1.4 |
+| Waits of over 4 s | 111 | 0 | 0 |
+| Work lost by one call, s | 115 | none | none |
+
+**One second of each is the scenario's restore,** which any new code must pay once for each object. Stoker's own part is a kill, a round trip for the state, and a new worker. A tester's ten replacements, under kills of either process and of a host, repeated no call and had one holder throughout.
+
+**What I got wrong.** I expected a new scheduler to learn its server's cache again at no cost. It took every chat for cold, and queued each for slices that it did not need, and steps waited for 10 s. One took 53 s more than its service, which I lay to the same cause. The old scheduler now passes on its picture of the cache, which is about 150 bytes for each chat. In the next run the most was 7.8 s. Chats' texts are not passed on, so hosts send each one whole once.
+
+## What is left
+
+- **A node that is stopped is as visible as before,** less the 6.5 s. That is every deploy that replaces a container. For model servers, a peer could feed them meanwhile. For sandboxes, the promise sets the limit.
+- The lines for systemd were tested against a stand-in for its socket, and not under systemd.
+- An object's directory is restored from blobs, although its files were on the same disk a moment before.
+- The simulator does not replace nodes, so only tests on real processes cover this.

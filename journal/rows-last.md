@@ -16,6 +16,6 @@ This is the only path, also for small shards, so every test and trial runs it. I
 
 **What still waits for all the rows:** listings, the timers of resting sessions, compaction, the count of tenants' space, and a working session that has neither a record in the log nor a step with a controller, such as one that only sleeps.
 
-**What it gained.** With two hosts on two busy cores, a live session on a killed host waited 0.27 s with no other sessions, and 0.29 s beside a million resting ones. It had been 18 s. A session of the heir's own waited 0.10 and 0.51 s. Each is one run. I have not traced that 0.51 s, which misses the target of 0.2 s more. The heir was decoding pages of rows meanwhile.
+**What it gained.** With two hosts on two busy cores, a live session on a killed host waited 0.27 s with no other sessions, and 0.29 s beside a million resting ones. It had been 18 s. A session of the heir's own waited 0.10 and 0.51 s. Each is one run. The heir was adding 2,000 rows in each turn of its loop, and a step takes a dozen turns. With 100 in a turn, the two waited 0.23 and 0.16 s in one run. Two runs with no other sessions gave 0.18 and 0.41 s, and 0.04 and 0.07 s.
 
 **What I got wrong.** A resting session that a client read before the other rows were in got no alarm, so its timer rang only when it was next put out of memory.

@@ -70,3 +70,15 @@ Four more parts each stop one kind of needless move. I found them by thinking, a
 A drain under `peak` made one agent wait 4.4 s, and **I did not find out why**. I suspected a lost message, since a busy host asks the nodes for their steps only every 3 s. But in three simulated drains of `peak --scale 0.06` with that period, the longest overhead was 0.05 s. Work takes no time there, so a slow replay is still possible. So is [time at the old host's gate](takeovers-at-peak.md), which the report counts as overhead. The same simulated runs had waits for capacity of up to 6 s.
 
 All three guesses were wrong. [The wait belonged to the next fault](faults-at-peak.md).
+
+## A saturated host in a large cell
+
+In a cell of 60 hosts that were each 80% busy, one had 110 shards where its share was 68. It made one commit a second for six minutes, and gave nothing away. With 2.5% of the steps, it took the cell's short steps from 3.5 to over 10. By the code, three rules held it:
+
+| Rule | Now |
+|---|---|
+| A host is slow only while the others lag by under 10 ms | Also if there are eight others or more, since each gets little of its work |
+| A host with more than its share does not ask for less | That stays, but it no longer waits its turn to give the surplus |
+| Balancing waits for a second in which no host of the cell moves a shard | For at most 30 s. So large a cell is seldom calm |
+
+Each has a test on the virtual clock.

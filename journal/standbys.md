@@ -62,24 +62,48 @@ In the quiet kill, the loss was noticed at 0.06 s and the heads taken at 0.07. T
 
 **The cold design lost.** Spreading by work is kept for both designs, and replaying first only the agents with a result was there already. Not loading a waiting planner's chat needs each child's start in the journal, so I measured its best case instead: planners with no chat at all, and no copies. A kill then cost 2.9 s, on two busy cores for the whole cluster, of which 2.3 s was the heir's own loop. The children's entries alone are too many. So it was not built, and there is no patch.
 
-### Under `production-mixed`, the targets are missed
+## Under `production-mixed`
 
-`benchmarks/lost_hosts.py --sessions 240 --hosts 3`, seed 7401, one run on 11 cores, at 265 steps a second. The first three rows had the log in frames.
+The first run, of 240 sessions on three hosts, had longest waits of 4.0, 3.4 and 2.1 s for a kill, a pause and a drain. I split the waits by kind of session, and laid them beside each takeover's phases. The runs below are `benchmarks/lost_hosts.py` with 480 sessions on four hosts, on a quiet machine of 32 cores. Each was made once.
 
-| Fault | Longest wait | p99 of all hosts' steps | Short steps |
+| What the trace showed | Cause | Change |
+|---|---|---|
+| The longest waits were all the gateway's | Its clients have no session. The benchmark's picks a random host each second, even a dead or draining one | None. They are now reported apart |
+| **Only 32 of 114 sessions had copies at the kill,** and 52 of 119 at the pause | Copies were built one at a time, with an equal rest. And a standby took none above 60% load, which is a host's usual load at peak | Three at once, with no rest. The limit on load counts only while the loop lags too |
+| Waits of 2 to 3 s, long after the fault | A host that asked for fewer shards gave them away with no copies | It waits up to 4 s for them |
+| 0.49 s in a drain | A round's 48 sessions all went to the one heir that was ready | Eight for each heir |
+| The odd replay in a drain | A copy was dropped if one of its last records was in a blob | That blob is read |
+| On 60 busy hosts, a drain moved one shard a second, and gave up the rest at its deadline | I infer that each history took a dozen turns of a slow loop, and went to whoever lacked most shards | Packing gets an equal share of each turn, and a drained shard goes to its standby |
+
+I had guessed that the waits were the takeover's own. Mostly there had been no copy to take over.
+
+These are the longest waits of sessions' agents in seconds, and in brackets how many waits were over 0.3 and over 1 s. The changes were measured together. The cold design is `experiments/cold_takeover.patch`.
+
+| | Before, seed 7421 | After, seed 7422 | Cold and spread, seed 7422 | Target |
+|---|---|---|---|---|
+| Killed | 2.8 (166, 79) | **1.1** (62, 1) | 1.8 (168, 60) | 0.5 |
+| Paused | 4.1 | **2.3** (110, 56) | 2.3 (125, 77) | 1 |
+| Drained | 0.50 (15, 0) | **0.49** (3, 0) | | 0.3 |
+| Copies at the kill | 32 of 114 | 121 of 122 | | |
+
+Every answer was right. Once a host is calm, all its working sessions now have copies.
+
+### What stands in the way
+
+| Phase, for 40 sessions to each heir | Killed, s | Paused, s | Why |
 |---|---|---|---|
-| Killed | **4.0**, as the host came back, and 1.9 at the kill. A gateway's call began again, and lost 31 s | 0.57 | 1.8 |
-| Silent | **3.4**. That host was paused for 3 s | 0.87 | 2.4 |
-| Drained | **2.1** before a model call, and 0.24 after a step | 0.14 | 1.6 |
-| A deploy of every node, a third of the sandboxes at a time | **29**, before a method. 378 steps ran twice | 23 | 3.5 |
+| The loss is noticed | 0.25 | 0.8 | Linux frees a process's memory before it closes its sockets. A bare process of 1 GB took 0.13 s, and one of 2 GB 0.26. A silence must outlast a stutter |
+| The heads are taken | 0.04 to 0.17 | 0.05 | Two round trips |
+| The logs are read and sorted | 0.12 to 0.19 | 0.32 to 0.39 | 1,000 to 1,900 keys, on a loop that is 60 to 75% busy |
+| The sessions go on, and their results commit | 0.2 | 0.25 | |
 
-No word was wrong. Four sessions of the kind with a real workspace parked, and count as wrong answers, because that machine had no bubblewrap. A run with no fault on the same seed had four too. I did not trace these waits. In the first run, takeovers used 288 copies and wasted 5, yet replayed 28,617 entries. In the deploy they wasted 41 and replayed 106,487. The hosts were at about a core each with their workers, so the limits on load may have refused copies. Gateway clients have no session, and wait for their own retry.
+- **The pause's 2.3 s** are seven sessions that had moved to that host seconds before, and had no copies yet. The others waited at most 1.4 s.
+- **The drain's 0.49 s** were a first round that came together with 900 idle shards. Those now go in a round before it, which I have not measured.
+- **Reading only the log's end** would save 0.1 to 0.3 s. But a shard's compaction, bills and other sessions all start from the whole log, so it would have to open in two stages. That alone reaches neither target.
+- **Hosts hand too much on during a deploy.** With one of four away, one host gave nearly all its sessions to another, which then gave them back. I found two causes. Building copies counted as lag, which is fixed. And a new host's gauge shows no load for as long as shards keep moving, so the others seem overfull beside it.
 
 ## What is left
 
-1. Trace the waits under `production-mixed`, by kind of session. Count the sessions that a takeover finds with no copy, and why. Check that each step that ran twice in the deploy had over 20 s left.
-2. A session's methods wait for its longest call when its sandbox stops. That needs a binding for each object.
-3. Keep the old owner's sessions as the copies after a handover. Today they are dropped and built again, so a deploy replays each session about four times, and a loss just afterwards is cold.
-4. Go on from a copy after reading only the log's end, and read the rest later. That should save 0.25 s of 0.57.
-5. A takeover loads every working session, whatever the host's budget says.
-6. The audit has no sabotage of copies on real processes. The simulator's trials have one, and `tests/host/test_copies.py` has five.
+1. Keep the old owner's sessions as the copies after a handover. Today they are dropped and built again, so a deploy replays each session about three times, and a loss just afterwards is cold.
+2. Go on from a copy after reading only the log's end.
+3. The audit has no sabotage of copies on real processes. The simulator's trials have one, and `tests/host/test_copies.py` has five.

@@ -190,3 +190,26 @@ async def test_a_drain_gives_each_shard_to_its_standby_whoever_lacks_most(c):
     await asyncio.sleep(0.3)
     assert len(heirs) > 8 and all(shard in heir.shards for shard, heir in heirs.items())
     await finish(c, sessions)
+
+
+@simulated(slots=200, shards=512)
+async def test_hundreds_of_idle_shards_are_taken_before_any_working_one_is_let_go(c):
+    await open_crews(c, ids_on(c, "host-0", 3))
+    await asyncio.sleep(20)
+    owner, heir = c.hosts["host-0"], c.hosts["host-1"]
+    drain = asyncio.create_task(owner.drain())
+    await reach(lambda: len(heir.shards) > 256)
+    assert len(owner.shards) == 3
+    await drain
+    await reach(lambda: c.counters()["copies_used"] == 3)
+
+
+@simulated(slots=200)
+async def test_the_time_that_copies_take_costs_a_host_no_weight(c):
+    peers, excused = c.hosts["host-1"]._peers, []
+    peers._weight.on_tick = lambda late_s, replay_s, now: excused.append(replay_s)
+    for building in 0, 1:
+        with patch.object(c.hosts["host-1"]._follower, "_building", building):
+            peers._cpu_s = -0.05
+            peers.on_tick(0.05)
+    assert excused == [0, 0.05]

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from stoker.host.shards.ownership import Ownership
+from stoker.host.storage import chunks
 from stoker.host.storage.history import History
 from tests.host import test_host_budget as budget
 from tests.host import test_ledger_space as space
@@ -102,3 +103,62 @@ async def test_sessions_that_always_have_a_message_waiting_keep_no_other_out(c):
     for task in tasks:
         task.cancel()
     assert was_let_in
+
+
+@known("a session has one sandbox, so all its objects move once its longest call has ended")
+@simulated()
+async def test_a_sandbox_that_is_stopped_holds_up_no_other_objects_method(c):
+    @c.app.stateful
+    class Bench:
+        async def test(self, label: str, seconds: float) -> None:
+            c.runs[label] += 1
+            await asyncio.sleep(seconds)
+
+    @c.app.agent
+    async def team() -> None:
+        long, brief = Bench().test("long", 15), Bench()
+        for _ in range(30):
+            await brief.test("brief", 0.5)
+        await long
+
+    await c.fault("kill", "node", list(c.running), 0.5)
+    await c.user.open("team")
+    await reach(lambda: c.runs["long"])
+    stop = asyncio.create_task(c.stop(busy_node(c)))
+    await asyncio.sleep(10)
+    count = c.runs["brief"]
+    await stop
+    assert count > 15
+
+
+@known("its servers go out of use as soon as it begins to drain")
+@simulated()
+async def test_the_model_servers_of_a_node_that_is_stopped_stay_in_use(c):
+    await c.user.open("once", {"seconds": 15})
+    await asyncio.sleep(1)
+    stop = asyncio.create_task(c.stop(busy_node(c)))
+    await asyncio.sleep(5)
+    models = [
+        it.up
+        for it in c.hosts["host-0"]._rt.fleet.servers.values()
+        if it.instance.pool != "sandbox"
+    ]
+    await stop
+    assert all(models)
+
+
+@known("an heir reads and decodes each shard's whole log before it goes on from any copy")
+@simulated(slots=200)
+async def test_a_takeover_waits_only_for_the_records_that_its_copies_lack(c, monkeypatch):
+    await open_crews(c, ids_on(c, "host-0", 3))
+    await asyncio.sleep(20)
+    before, read_log = [], chunks.read_log
+
+    def counting(found):
+        before.extend(found * (not c.counters()["copies_used"]))
+        return read_log(found)
+
+    monkeypatch.setattr(chunks, "read_log", counting)
+    c.kill("host-0")
+    await reach(lambda: c.counters()["copies_used"] == 3)
+    assert len(before) <= 6

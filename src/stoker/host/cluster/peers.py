@@ -55,6 +55,8 @@ class Peers:
         """When the cell last had a viewer. Heartbeats spread this, and keep it through restarts."""
         self.standby: Callable[[], tuple[tuple[int, ...], tuple[int, ...]]] = lambda: ((), ())
         """Gives its heartbeat's `standby` and `offered`."""
+        self.is_copying: Callable[[], bool] = bool
+        """Whether it is building copies. Like a replay, that takes spare time on purpose."""
         self.prepared: Callable[[], bool] = lambda: True
         """Whether the host has loaded the app, and heard enough of the others, to take sessions."""
         self._ctx = ctx
@@ -134,7 +136,7 @@ class Peers:
 
     def on_tick(self, late_s: float) -> None:
         weight, before_s, self._cpu_s = self._weight, self._cpu_s, self._ctx.cpu_s()
-        replay_s = (self._cpu_s - before_s) * self._own.recovering()
+        replay_s = (self._cpu_s - before_s) * (self._own.recovering() or self.is_copying())
         if weight.on_tick(late_s, replay_s, self._now()) and self.confirmed:
             lags_s = [h.lag_s for h in self.others() if h.fit and h.weight >= self._asks_for()]
             weight.review(lags_s, self.has_surplus)

@@ -29,6 +29,8 @@ shards over in rounds, with about this many for each host that takes some, or wi
 SESSIONS_OF_AN_OFFER, ROUNDS_MAX = 8, 24
 """An heir that has copies takes a round in 0.1 s, and 7 ms more for each session. So it gets only
 this many, unless the handover would then take more than so many rounds."""
+IDLE_BESIDE_MAX = 100
+"""More idle shards would slow the takeover of working ones, so they go in a round of their own."""
 ROUNDS_OFFERED = 3
 """An heir makes the copies for these first, since that work would slow a takeover beside it."""
 BALANCE_GAP_S = 1.0
@@ -274,6 +276,12 @@ class Ownership:
         takers = max(sum(count > 0 for count in heirs.values()), 1)
         most = max(SESSIONS_OF_AN_OFFER, self._most_working / takers / ROUNDS_MAX)
         given = Counter[str]()
+        if (
+            heirs
+            and not self._in_rounds
+            and sum(not it for it in working.values()) > IDLE_BESIDE_MAX
+        ):
+            sessions_allowed, self._round_s = 0, self._now()
         for shard in reversed(shards):
             if sessions := working[shard]:
                 offer = self._offers.get(shard)

@@ -112,7 +112,7 @@ class Follower:
         self._ending: list[SessionState] = []
         self._stirred = asyncio.Event()
         takeovers.replayer.find_copy, peers.standby = self._give, self.shards
-        takeovers.copied_ids = self._ids
+        takeovers.copied_ids, peers.is_copying = self._ids, lambda: self._building > 0
 
     def shards(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Those that it stands by for, and those of them that it has been offered."""
