@@ -100,7 +100,7 @@ Every answer was right. Once a host is calm, all its working sessions now have c
 - **The pause's 2.3 s** are seven sessions that had moved to that host seconds before, and had no copies yet. The others waited at most 1.4 s.
 - **The drain's 0.49 s** were a first round that came together with 900 idle shards. Those now go in a round before it, which I have not measured.
 - **Reading only the log's end** would save 0.1 to 0.3 s. But a shard's compaction, bills and other sessions all start from the whole log, so it would have to open in two stages. That alone reaches neither target.
-- **Hosts hand too much on during a deploy.** With one of four away, one host gave nearly all its sessions to another, which then gave them back. I found two causes. Building copies counted as lag, which is fixed. And a new host's gauge shows no load for as long as shards keep moving, so the others seem overfull beside it.
+- **Hosts hand too much on during a deploy.** With one of four away, one host gave nearly all its sessions to another, which then gave them back. I found two causes. Building copies counted as lag. And a new host's gauge showed no load for as long as shards kept moving, so the others seemed overfull beside it. Both are fixed.
 
 ## What is left
 

@@ -8,8 +8,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from stoker.host.budget.sharing import Share
 from stoker.host.cluster.weight import Weight
 from stoker.host.shards.owned import OwnedShards
+from stoker.protocol.gauge import Gauge
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
 from tests.host.test_balance import shard_counts
@@ -183,3 +185,11 @@ async def test_a_host_sheds_what_it_inherited_in_a_cell_that_is_never_calm(
     c.hosts["host-2"]._owned_shards.recovering = lambda: True
     with starved(c, ["host-0"] * lags):
         await reach(lambda: len(c.hosts["host-0"].shards) <= 22, within_s)
+
+
+@pytest.mark.parametrize(("newcomer", "is_fuller"), [(0.0, False), (0.1, True)])
+def test_a_host_is_not_overfull_beside_one_that_has_yet_to_measure_its_load(newcomer, is_fuller):
+    share = Share()
+    for _ in range(10):
+        share.review(Gauge(load=0.84), [Gauge(load=0.76), Gauge(load=newcomer)], False)
+    assert (share.value < 1) == is_fuller

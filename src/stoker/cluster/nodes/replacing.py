@@ -42,7 +42,7 @@ class Running(NamedTuple):
 @contextmanager
 def _address(config: ClusterConfig, name: str) -> Iterator[str]:
     """A socket's path may have only about 100 bytes, so this one goes through its open folder."""
-    folder = os.open(Path(config.data, name), os.O_PATH | os.O_DIRECTORY)
+    folder = os.open(Path(config.data, name), os.O_RDONLY | os.O_DIRECTORY)
     try:
         yield f"/proc/self/fd/{folder}/{_SOCKET}"
     finally:
@@ -114,8 +114,12 @@ def _listening(config: ClusterConfig, name: str) -> Iterator[socket.socket | Non
         except OSError as error:
             log.warning("%s cannot be replaced in place, for lack of a socket: %s", name, error)
             yield None
-        else:
+            return
+        try:
             yield sock
+        finally:
+            with suppress(OSError):
+                Path(config.data, name, _SOCKET).unlink()
 
 
 async def _accept(listener: socket.socket) -> Line:

@@ -36,6 +36,8 @@ class Share:
     def review(self, own: Gauge, others: Sequence[Gauge], is_moving: bool) -> None:
         """While shards move, no gauge shows what their hosts will have."""
         fill = 1 - own.room + own.excess
+        if own.load:  # One whose shards have kept moving since it started has yet to measure any.
+            others = [each for each in others if each.load]
         usual = fmean([1 - each.room + each.excess for each in others] or [fill])
         is_fuller = own.room < HAND_ON_BELOW and fill > FULLER * usual and usual < TAKES_BELOW
         is_emptier = fill <= usual or RETURN * fill < 1 - HAND_ON_BELOW
