@@ -18,6 +18,7 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from stoker.sandbox.worker.chance import numpys
+from stoker.workflow.app import App
 from stoker.workflow.copies import is_installed, is_standard
 from stoker.workflow.objects.generators import has_a_seed, state_of
 from stoker.workflow.objects.graph.layouts import space_of
@@ -180,6 +181,8 @@ def _names_in(space: dict[str, Any]) -> Iterator[tuple[str, str]]:
     for variable, value in list(space.items()):
         if variable[:2] != "__" and not issubclass(type(value), ModuleType):
             held = value if type(value) is dict else space_of(value) or {}
+            if issubclass(type(value), App):  # The digest of its code only looks random.
+                held = {name: part for name, part in held.items() if name != "code"}
             parts = value if type(value) in (list, tuple) else held.values()
             for part in (value, *islice(parts, 100)):
                 is_a_name = type(part) is str or issubclass(type(part), PurePath)
