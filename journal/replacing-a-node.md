@@ -28,7 +28,7 @@ A rolling deploy under `production-mixed` made an agent wait 29 s, and ran 378 s
 
 ## The design
 
-The two talk over a socket in the node's folder. `control/replacing/` has both sides, and `cluster/nodes/replacing.py` how they meet.
+The two talk over a local socket, whose secret is in the node's folder. The socket itself lay there at first, which broke copies of a running node's folder. `control/replacing/` has both sides, and `cluster/nodes/replacing.py` how they meet.
 
 1. The new process loads the app, gets its own lease and probes its servers, and says nothing to any node. So a release that cannot start changes nothing.
 2. The old one closes its port and lists its steps and objects. Its connections fall silent, and it passes on what still comes by them, so no message is lost. A lost `Run` would have cost 2 s.

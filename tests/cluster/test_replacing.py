@@ -1,6 +1,7 @@
 """A node of instances is replaced in place, on real processes, while its calls run."""
 
 import asyncio
+import json
 import os
 import signal
 import socket
@@ -219,6 +220,14 @@ async def test_a_process_that_cannot_serve_leaves_the_old_one_alone(node):
         await node.cluster.replace("host-0")
     assert await node.sh("tool true") == "first:"
     assert await node.let_go("method") == "first 1 1:held"
+
+
+async def test_a_process_that_lacks_the_secret_is_told_nothing(node):
+    _, name, secret = json.loads((node.cluster.data / NODE / "process").read_text())
+    reader, writer = await asyncio.open_unix_connection(f"\0{name}")
+    writer.write(b"0" * len(secret))
+    assert await reader.read() == b""
+    writer.close()
 
 
 async def test_a_reply_outlasts_its_process_and_a_reload_tells_systemd(tmp_path, etcd):

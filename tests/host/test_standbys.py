@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -140,15 +140,17 @@ async def test_a_rolling_restart_replays_nothing_while_an_agent_waits(c, seed):
     await finish(c, sessions, size=100)
 
 
-@pytest.mark.parametrize("lag_s", [0.0, 0.05])
+@pytest.mark.parametrize("host", ["host-0", "host-1"])
+@pytest.mark.parametrize("load", [0.65, 0.75])
 @simulated(slots=200)
-async def test_a_busy_standby_takes_copies_unless_it_is_late_too(c, lag_s):
-    budget = c.hosts["host-1"]._rt.budget
-    budget.lag_s = lambda: lag_s
-    with patch.object(Gauge, "load", 0.8):
-        await open_crews(c, ids_on(c, "host-0", 3))
-        await asyncio.sleep(20)
-    assert c.counters()["copies_made"] == (0 if lag_s else 3)
+async def test_a_busy_host_sends_and_takes_copies_only_for_a_handover(c, host, load):
+    c.hosts[host]._rt.budget._measure = AsyncMock()
+    c.hosts[host]._rt.budget.gauge = Gauge(load=load)
+    await open_crews(c, ids_on(c, "host-0", 3))
+    await asyncio.sleep(20)
+    assert c.counters()["copies_sent"] == (3 if load < 0.7 else 0)
+    await c.hosts["host-0"].drain()
+    await reach(lambda: c.counters()["copies_used"] == 3)
 
 
 @simulated(slots=400, shards=128)

@@ -1,20 +1,24 @@
 """How a node's new process finds the running one, and how that one is found.
 
-A node of instances listens on a socket in its own folder, which tools cannot see if the node's
-files are hidden from them. See journal/replacing-a-node.md.
+A node of instances listens on a local socket. It leaves a secret in its own folder, which tools
+cannot see if the node's files are hidden from them. See journal/replacing-a-node.md.
 """
 
 import asyncio
 import logging
 import os
+import secrets
 import socket
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
 
 from stoker.config import ClusterConfig, NodeConfig
 from stoker.context import NodeContext
@@ -25,7 +29,7 @@ from stoker.net.link import PROTOCOL_VERSION
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol.succession import Ready, Refusal, Welcome
 
-_SOCKET = "replace.sock"
+_NOTE = "process"
 _WELCOME_S, _POLL_S = 10.0, 0.05
 _STOPPING = Refusal("it is stopping")
 
@@ -39,36 +43,39 @@ class Running(NamedTuple):
     welcome: Welcome
 
 
-@contextmanager
-def _address(config: ClusterConfig, name: str) -> Iterator[str]:
-    """A socket's path may have only about 100 bytes, so this one goes through its open folder."""
-    folder = os.open(Path(config.data, name), os.O_RDONLY | os.O_DIRECTORY)
+class _Note(NamedTuple):
+    """It is in the node's folder. Any process may see the socket's name, but not the secret."""
+
+    pid: int
+    socket: str
+    secret: str
+
+
+def _read_note(config: ClusterConfig, name: str) -> _Note | None:
     try:
-        yield f"/proc/self/fd/{folder}/{_SOCKET}"
-    finally:
-        os.close(folder)
+        return msgspec.json.decode(Path(config.data, name, _NOTE).read_bytes(), type=_Note)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+    except OSError as error:
+        raise ConfigError(f"cannot find the running {name}: {error}") from None
 
 
 def _connect(config: ClusterConfig, name: str) -> socket.socket | None:
-    sock = socket.socket(socket.AF_UNIX)
-    try:
-        with _address(config, name) as address:
-            sock.connect(address)
-    except (FileNotFoundError, ConnectionRefusedError):
-        sock.close()
+    if (note := _read_note(config, name)) is None:
         return None
-    except OSError as error:
-        sock.close()
-        raise ConfigError(f"cannot reach the running {name}: {error.strerror}") from None
-    return sock
+    sock = socket.socket(socket.AF_UNIX)
+    with suppress(OSError):
+        sock.connect(f"\0{note.socket}")
+        if peer_of(sock)[0] == note.pid:  # Or that has ended, and another has taken its name.
+            sock.sendall(note.secret.encode())
+            return sock
+    sock.close()
+    return None
 
 
 def serving_pid(config: ClusterConfig, name: str) -> int | None:
-    """The process that has the node's address now, if that runs on this machine."""
-    if (sock := _connect(config, name)) is None:
-        return None
-    with sock:
-        return peer_of(sock)[0]
+    """The last process on this machine to have had the node's address."""
+    return note.pid if (note := _read_note(config, name)) else None
 
 
 def check_replaceable(config: ClusterConfig, name: str) -> None:
@@ -101,39 +108,39 @@ async def find_running(config: ClusterConfig, node: NodeConfig) -> Running | Non
 
 
 @contextmanager
-def _listening(config: ClusterConfig, name: str) -> Iterator[socket.socket | None]:
-    """The caller has the node's address, so any socket that is there is an earlier process's."""
+def _listening(config: ClusterConfig, name: str, secret: str) -> Iterator[socket.socket | None]:
+    """The socket has no file, which would stop a copy of the node's folder."""
+    note = _Note(os.getpid(), f"stoker-{secrets.token_hex(8)}", secret)
     with socket.socket(socket.AF_UNIX) as sock:
         try:
-            Path(config.data, name).mkdir(parents=True, exist_ok=True)
-            with _address(config, name) as address:
-                Path(address).unlink(missing_ok=True)
-                sock.bind(address)
+            sock.bind(f"\0{note.socket}")
             sock.listen()
             sock.setblocking(False)
+            (folder := Path(config.data, name)).mkdir(parents=True, exist_ok=True)
+            with open(folder / _NOTE, "wb", opener=partial(os.open, mode=0o600)) as file:
+                file.write(msgspec.json.encode(note))
         except OSError as error:
-            log.warning("%s cannot be replaced in place, for lack of a socket: %s", name, error)
+            log.warning("%s cannot be replaced in place: %s", name, error)
             yield None
-            return
-        try:
+        else:
             yield sock
-        finally:
-            with suppress(OSError):
-                Path(config.data, name, _SOCKET).unlink()
 
 
-async def _accept(listener: socket.socket) -> Line:
-    """The next process that may be a successor. Only the node's own user may start one."""
-    while True:
-        try:
-            sock, _ = await asyncio.get_running_loop().sock_accept(listener)
-        except OSError:  # Such as a lack of file descriptors.
-            await asyncio.sleep(1)
-            continue
-        if peer_of(sock)[1] == os.geteuid():
-            await (line := Line(sock)).open()
-            return line
-        sock.close()
+async def _admit(sock: socket.socket, secret: str) -> Line | None:
+    """Only a process that can read the node's folder may be its successor."""
+    is_known = False
+    try:
+        with suppress(OSError):
+            async with asyncio.timeout(_WELCOME_S):
+                said = await asyncio.get_running_loop().sock_recv(sock, len(secret))
+            is_known = secrets.compare_digest(said, secret.encode())
+    finally:
+        if not is_known:
+            sock.close()
+    if not is_known:
+        return None
+    await (line := Line(sock)).open()
+    return line
 
 
 def _tell_service_manager() -> None:
@@ -159,15 +166,14 @@ async def serve_until_replaced(
 ) -> None:
     """Once the node has its address, serve its HTTP port and wait for a successor. Returns when
     that has taken over, and this process has nothing left to finish."""
-    endpoint, name = ctx.endpoint, ctx.node.name
+    endpoint = ctx.endpoint
     assert isinstance(endpoint, TcpEndpoint)
     await node.listens.wait()
     if ctx.process:
         _tell_service_manager()
     async with asyncio.TaskGroup() as tasks:
         http = tasks.create_task(serve_http())
-        with _listening(ctx.cluster, name) as listener:
-            line = await _await_successor(ctx, node, endpoint.cluster, listener)
+        line = await _await_successor(ctx, node, endpoint.cluster)
         http.cancel()
     with closing(line):
         if not node.may_be_replaced:
@@ -179,13 +185,14 @@ async def serve_until_replaced(
         await node.relay.finish(line)
 
 
-async def _await_successor(
-    ctx: NodeContext, node: InstanceNode, cluster: str, listener: socket.socket | None
-) -> Line:
-    """Any number may try, since most only ask which process this is."""
-    chosen: asyncio.Future[Line] = asyncio.get_running_loop().create_future()
+async def _await_successor(ctx: NodeContext, node: InstanceNode, cluster: str) -> Line:
+    """Any number may try. The first that is ready is chosen."""
+    loop, secret = asyncio.get_running_loop(), secrets.token_hex(16)
+    chosen: asyncio.Future[Line] = loop.create_future()
 
-    async def greet(line: Line) -> None:
+    async def greet(sock: socket.socket) -> None:
+        if (line := await _admit(sock, secret)) is None:
+            return
         place = ctx.incarnation, ctx.node.address, cluster
         welcome = Welcome(PROTOCOL_VERSION, *place, ctx.cluster.lease_grace_s, node.serving)
         try:
@@ -198,13 +205,18 @@ async def _await_successor(
 
     greeting: set[asyncio.Task[None]] = set()
 
-    async def accept_all(listener: socket.socket) -> None:
-        while True:
-            greeting.add(task := asyncio.create_task(greet(await _accept(listener))))
-            task.add_done_callback(greeting.discard)
+    async def accept_all() -> None:
+        with _listening(ctx.cluster, ctx.node.name, secret) as listener:
+            while listener is not None:
+                try:
+                    sock, _ = await loop.sock_accept(listener)
+                except OSError:  # Such as a lack of file descriptors.
+                    await asyncio.sleep(1)
+                else:
+                    greeting.add(task := asyncio.create_task(greet(sock)))
+                    task.add_done_callback(greeting.discard)
 
-    if listener is not None:
-        greeting.add(asyncio.create_task(accept_all(listener)))
+    greeting.add(asyncio.create_task(accept_all()))
     try:
         return await chosen
     finally:

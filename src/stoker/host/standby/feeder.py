@@ -285,7 +285,7 @@ class Feeder:
             if number in rt.shards and heir in hosts and heir != self.heir_of(number):
                 self._follow(rt.shards[number], heir, hosts[heir][0])
         heirs = {shard: it.link.heir for shard, it in self._shards.items() if shard.owned}
-        if not self._offers and rt.now() > self._evened_s + EVENING_OUT_S:
+        if not self._offers and self._has_time() and rt.now() > self._evened_s + EVENING_OUT_S:
             self._evened_s = rt.now()
             if (moved := choice.misplaced(heirs, work, weights)) is not None:
                 del heirs[moved]
@@ -338,8 +338,13 @@ class Feeder:
         offer = self._offers.get(session.shard.number)
         if offer is not None and session.turn.began_s < offer.made_s:  # Later ones may never end.
             return True
+        if offer is None and not self._has_time():
+            return False
         has_worked = self._rt.now() > session.turn.began_s + choice.WORKED_S
         return has_worked and choice.replay_s(session.history) > choice.DEAR_S
+
+    def _has_time(self) -> bool:
+        return self._rt.budget.gauge.load < choice.NEW_COPIES_LOAD_MAX
 
     def _lacking_copies(self) -> list[SessionState]:
         wanted = [

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 
-from stoker.host.budget.budget import LAG_S_MIN
 from stoker.host.cluster.peers import Peers
 from stoker.host.core import copies
 from stoker.host.core.events import CopyEnded, CopyGrew
@@ -18,6 +17,7 @@ from stoker.host.shards.recovery import Warm
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.takeover import Takeovers
 from stoker.host.shards.tombstones import generation_of
+from stoker.host.standby.choice import COPIES_LOAD_MAX, NEW_COPIES_LOAD_MAX
 from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Incoming, Update, segments_of
 from stoker.host.storage import packing, slicing
 from stoker.host.storage.records import Opened, outline
@@ -31,9 +31,6 @@ HURRIED_YIELD_S, YIELD_S = 1.0, 20.0
 BUILD_LOOK_S = 0.005
 FORSAKEN_S = 10.0
 """Copies outlast their owner's silence by this long, if no other host has taken their shard."""
-NEW_COPIES_LOAD_MAX, COPIES_LOAD_MAX = 0.6, 0.85
-"""Its own sessions come first. But a busy loop does more by making larger batches, so these count
-only while its timers are late too."""
 OFFER_KEPT_S = 2.0
 """An offer ends just before the takeover."""
 ENDS_AT_ONCE, END_GAP_S = 4, 0.001
@@ -166,10 +163,7 @@ class Follower:
         budget = self._rt.budget
         if owner.hurried:
             return not budget.is_spent
-        return budget.has_room_for(0) and not self._is_loaded(NEW_COPIES_LOAD_MAX)
-
-    def _is_loaded(self, load_max: float) -> bool:
-        return self._rt.budget.gauge.load > load_max and self._rt.budget.lag_s() >= LAG_S_MIN
+        return budget.has_room_for(0) and budget.gauge.load < NEW_COPIES_LOAD_MAX
 
     def _apply(self, owner: _Owner, update: Update) -> None:
         for number in update.unfollowed:
@@ -296,7 +290,7 @@ class Follower:
                     self._unfollow(number)
             elif self._ownership.has_gone_elsewhere(number, followed.through):
                 self._unfollow(number)
-        is_short = rt.budget.is_pressed or self._is_loaded(COPIES_LOAD_MAX)
+        is_short = rt.budget.is_pressed or rt.budget.gauge.load > COPIES_LOAD_MAX
         is_pressed = is_short and not self._takeovers.busy
         for owner in [*self._owners.values()]:
             is_forsaken = rt.now() > owner.heard_s + FORSAKEN_S
