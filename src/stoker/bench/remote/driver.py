@@ -107,11 +107,14 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
         if not all(name.endswith(WORK.suffix) for name in files):  # Adapters probe their servers.
             raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
         course, scraper = Course(job=job), Scraper(http, urls, run_spec.token)
-        async with (
-            _generating(run_spec, http.connector, out, say) as generators,
-            asyncio.TaskGroup() as group,
-        ):
-            group.create_task(checker.collect())
+        async with contextlib.AsyncExitStack() as stack:
+            # From the start, since clocks drift during a long preparation too.
+            collecting = asyncio.create_task(checker.collect())
+            stack.callback(collecting.cancel)
+            starting = _generating(run_spec, http.connector, out, say)
+            generators = await stack.enter_async_context(starting)
+            group = await stack.enter_async_context(asyncio.TaskGroup())
+            group.create_task(asyncio.wait_for(collecting, None))  # Its failure ends the run.
             await generators.begin(course)
             watchers = [keep_sampling(checker.collectors, course), scraper.run()]
             watchers += [watch_members(config, each, course, say) for each in config.ledgers]
