@@ -141,14 +141,14 @@ async def test_a_rolling_restart_replays_nothing_while_an_agent_waits(c, seed):
 
 
 @pytest.mark.parametrize("host", ["host-0", "host-1"])
-@pytest.mark.parametrize("load", [0.65, 0.75])
+@pytest.mark.parametrize("load", [0.55, 0.65])
 @simulated(slots=200)
 async def test_a_busy_host_sends_and_takes_copies_only_for_a_handover(c, host, load):
     c.hosts[host]._rt.budget._measure = AsyncMock()
     c.hosts[host]._rt.budget.gauge = Gauge(load=load)
     await open_crews(c, ids_on(c, "host-0", 3))
     await asyncio.sleep(20)
-    assert c.counters()["copies_sent"] == (3 if load < 0.7 else 0)
+    assert c.counters()["copies_sent"] == (3 if load < 0.6 else 0)
     await c.hosts["host-0"].drain()
     await reach(lambda: c.counters()["copies_used"] == 3)
 

@@ -13,7 +13,7 @@ DEAR_S = 0.002
 """A cheaper replay costs a takeover no more than going on from a copy does."""
 WORKED_S = 1.0
 """A shorter turn is unlikely to meet a fault, and would be over before its copy was made."""
-NEW_COPIES_LOAD_MAX, COPIES_LOAD_MAX = 0.7, 0.85
+NEW_COPIES_LOAD_MAX, COPIES_LOAD_MAX = 0.6, 0.85
 """A host's own sessions come first. Above the first it sends and takes copies only for a handover,
 and above the second it drops those that it has. The gap keeps it from doing both in turn."""
 UNEVEN = 1.25
