@@ -82,3 +82,7 @@ In a cell of 60 hosts that were each 80% busy, one had 110 shards where its shar
 | Balancing waits for a second in which no host of the cell moves a shard | For at most 30 s. So large a cell is seldom calm |
 
 Each has a test on the virtual clock.
+
+## A move begins a lease's wait again
+
+A random trial with `lease_grace_s = 30` stalled one session for 70 s. Its sandbox and every host had restarted, so its owner had to wait 38 s for the old holder. Each new owner counts that on its own clock, and the shard went to a host that joined 12 s before the end. Balancing now leaves such a shard. A drain or a loss still begins the wait again. To end that, a revocation would have to carry the ledger's uptime.

@@ -69,7 +69,7 @@ The first run, of 240 sessions on three hosts, had longest waits of 4.0, 3.4 and
 | What the trace showed | Cause | Change |
 |---|---|---|
 | The longest waits were all the gateway's | Its clients have no session. The benchmark's picks a random host each second, even a dead or draining one | None. They are now reported apart |
-| **Only 32 of 114 sessions had copies at the kill,** and 52 of 119 at the pause | Copies were built one at a time, with an equal rest. And a standby took none above 60% load, which is a host's usual load at peak | Three at once, with no rest. The limit on load counts only while the loop lags too |
+| **Only 32 of 114 sessions had copies at the kill,** and 52 of 119 at the pause | Copies were built one at a time, with an equal rest. And a standby took none above 60% load, which is a host's usual load at peak | Three at once, with no rest. I also lifted the limit on load, and [took that back](#copies-on-saturated-hosts) |
 | Waits of 2 to 3 s, long after the fault | A host that asked for fewer shards gave them away with no copies | It waits up to 4 s for them |
 | 0.49 s in a drain | A round's 48 sessions all went to the one heir that was ready | Eight for each heir |
 | The odd replay in a drain | A copy was dropped if one of its last records was in a blob | That blob is read |
@@ -101,6 +101,12 @@ Every answer was right. Once a host is calm, all its working sessions now have c
 - **The drain's 0.49 s** were a first round that came together with 900 idle shards. Those now go in a round before it, which I have not measured.
 - **Reading only the log's end** would save 0.1 to 0.3 s. But a shard's compaction, bills and other sessions all start from the whole log, so it would have to open in two stages. That alone reaches neither target.
 - **Hosts hand too much on during a deploy.** With one of four away, one host gave nearly all its sessions to another, which then gave them back. I found two causes. Building copies counted as lag. And a new host's gauge showed no load for as long as shards kept moving, so the others seemed overfull beside it. Both are fixed.
+
+### Copies on saturated hosts
+
+The run above had the limit on load count only while the standby's loop lagged by 20 ms. That was wrong. The whole `production` then ran on 45 hosts with no fault, and they were 85 to 98% busy, where 48 had been 72%. The text's lag at p99 went from 173 ms to between 0.3 and 1.8 s. In a minute one host sent 1,665 copies and built 151, and replayed twice the steps that it ran. Lag comes and goes within seconds, so I infer that standbys took copies, dropped them, and were sent them again.
+
+Load is slower to change. Now no host sends or takes a standing copy above 60% load, or changes a standby. **So hosts that are busier than that lose a host at the cold design's cost,** and the figures above flatter them: only the kill came while the hosts were under 60%. A handover still gets its copies.
 
 ## What is left
 

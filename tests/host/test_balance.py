@@ -6,7 +6,7 @@ import pytest
 
 from stoker.host.shards.owned import OwnedShards
 from stoker.protocol.sharding import shard_of
-from tests.host.rig import reach, simulated
+from tests.host.rig import reach, simulated, turn
 
 
 def shard_counts(c):
@@ -49,3 +49,26 @@ async def test_a_dead_hosts_shards_move_at_once(c, monkeypatch):
     c.kill("host-1")
     await reach(lambda: sum(host.stats().shards for host in c.hosts.values()) == 8, within_s=1.6)
     await reach(lambda: all(host.ready for host in c.hosts.values()), within_s=0.3)
+
+
+async def lose_a_holder(c):
+    """Returns a session whose owner has just begun to wait for its lost sandbox's lease."""
+    session = await c.user.open("counter", {"seconds": 0})
+    await turn(session, 1)
+    (state,) = (it for host in c.hosts.values() for it in host._rt.state.bound.values())
+    c.kill(state.history.binding.instance.replace("box", "instances"))
+    await session.send(1)
+    await reach(lambda: state.lease.timer)
+    return state
+
+
+@simulated(hosts=2)
+async def test_balancing_leaves_a_shard_that_waits_out_a_lease(c):
+    state = await lose_a_holder(c)
+    (owner,) = (host for host in c.hosts.values() if state.shard.number in host.shards)
+    owner._ownership._in_order_of_keeping = lambda mine, _: sorted(
+        mine, key=state.shard.number.__eq__
+    )
+    owner._peers._weight._become(1)
+    await reach(lambda: len(owner.shards) == 1, 3)
+    assert state.shard.owned and state.lease.timer

@@ -10,6 +10,7 @@ from stoker.host.storage.history import History
 from tests.host import test_host_budget as budget
 from tests.host import test_ledger_space as space
 from tests.host.rig import reach, simulated
+from tests.host.test_balance import lose_a_holder
 from tests.host.test_containment import plant
 from tests.host.test_standbys import ids_on, open_crews
 from tests.host.test_stopping import busy_node
@@ -162,3 +163,13 @@ async def test_a_takeover_waits_only_for_the_records_that_its_copies_lack(c, mon
     c.kill("host-0")
     await reach(lambda: c.counters()["copies_used"] == 3)
     assert len(before) <= 6
+
+
+@known("each owner counts that wait on its own clock")
+@simulated(hosts=2)
+async def test_a_drain_does_not_begin_the_wait_for_a_lease_again(c):
+    state = await lose_a_holder(c)
+    await asyncio.sleep(3)
+    await next(it for it in c.hosts.values() if state.shard.number in it.shards).drain()
+    await asyncio.sleep(2)
+    assert c.counters()["leases_waited_out"]

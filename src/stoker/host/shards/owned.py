@@ -85,6 +85,9 @@ class OwnedShards:
         sessions = owned.sessions.values() if (owned := self._rt.shards.get(shard)) else ()
         return max((session.tree.steps for session in sessions if session.tree), default=0)
 
+    def waiting_out_leases(self) -> set[int]:
+        return {it.shard.number for it in self._rt.state.bound.values() if it.lease.timer}
+
     def recovering(self) -> bool:
         return self.takeovers.busy or bool(self._unloading)
 

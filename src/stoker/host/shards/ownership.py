@@ -60,6 +60,9 @@ class ShardHolder(Protocol):
     def most_steps(self, shard: int) -> int:
         """Of any one of its sessions."""
 
+    def waiting_out_leases(self) -> set[int]:
+        """Balancing leaves these, since a new owner would begin each such wait again."""
+
     def acquire(self, heads: Mapping[int, Head]) -> None: ...
     def give_up(self, shard: int) -> None: ...
     def lose(self, shard: int) -> None: ...
@@ -220,6 +223,8 @@ class Ownership:
                 # One session may be what slows it, and would slow each next owner in turn.
                 order.remove(busiest := max(order, key=self._holder.most_steps))
                 order.insert(0, busiest)
+            if weight and (waiting := self._holder.waiting_out_leases()):
+                order = [shard for shard in order if shard not in waiting]
             allowed = self._sessions_allowed(lacks, slow)
             wait_s = offers.SLOW_WAIT_S_MAX if slow else offers.WAIT_S_MAX
             self._give(order[-surplus:], allowed, lacks if allowed < inf else {}, wait_s)
