@@ -69,6 +69,7 @@ async def test_balancing_leaves_a_shard_that_waits_out_a_lease(c):
     owner._ownership._in_order_of_keeping = lambda mine, _: sorted(
         mine, key=state.shard.number.__eq__
     )
+    owner._owned_shards.most_steps = state.shard.number.__ne__
     owner._peers._weight._become(1)
     await reach(lambda: len(owner.shards) == 1, 3)
     assert state.shard.owned and state.lease.timer
