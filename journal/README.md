@@ -129,6 +129,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [A ledger member that is short of CPU](starved-member.md)
 - [The log in frames](log-in-frames.md)
 - [What frames add to a step](overhead-of-frames.md)
+- [Where the slowest steps of `peak` lose their time](slowest-steps.md)
+- [A member's return, and its disk](a-members-return.md)
 - [The ledger's space: a tenant may hold a multiple of what is free](ledger-space.md)
 - [Running methods outlast an outage of the ledger](ledger-outages.md)
 - [What happens to work under way when a tenant is paused for space](work-in-a-pause.md)

@@ -153,7 +153,7 @@ A member whose etcd is 2,000 to 50,000 entries behind asks the hosts, in its con
 
 **My first measure of the lag was wrong.** It compared the frames that a member holds with the tips that its etcd shows. In the run above the hosts were never slowed. I infer that the frame server, which needs 0.26 cores, fell behind as fast as its etcd did. It now asks the members' etcds how much each has applied.
 
-I could test that only on five busy cores, with 12 hosts and a follower at 0.06 core, which applied 500 entries a second. The hosts slowed to 640 tips a second, and the lag grew to 10,700 entries in 60 s. I have no run of that setting without the rule. So **a starved member is not shown to stay level.** On real machines the first measure did slow the hosts. That cost 12 ms at the median, and the member, whose blob server shared its tenth of a core, copied the ledger all the same.
+I could test that only on five busy cores, with 12 hosts and a follower at 0.06 core, which applied 500 entries a second. The hosts slowed to 640 tips a second, and the lag grew to 10,700 entries in 60 s. I have no run of that setting without the rule. A later run did stay level: with 12 hosts, and a follower whose etcd and frame server had 0.05 core each, it was 6,800, 9,700, 6,400 and 4,500 entries behind after each 10 s. Commits took 16 ms at the median and 91 at p99 meanwhile, on four busy cores. **A member whose blob server shares that CPU is not shown to stay level.** On real machines the first measure did slow the hosts. That cost 12 ms at the median, and the member, whose blob server shared its tenth of a core, copied the ledger all the same.
 
 What bounds the backlog is that copy, at 100,000 entries. Two followers could each decide on it at the same moment, and so stop the cell. A member now gives way to any earlier one that is half as far behind.
 
@@ -169,12 +169,16 @@ A log with no tips does keep such a member level. It needs the members to fence 
 
 With the switch on by default, `tests/faults` and the tests of cells and commands that I ran passed, but for one: its simulated ledger has no frame servers, so its hosts warn of that.
 
-`tests/formats/upgrade_trial.py` took a real cluster of format 5 straight to frames under load, hosts first and then members, and then killed a host. All 2,200 turns were right.
+`tests/formats/upgrade_trial.py` took a real cluster of format 5 straight to frames under load, hosts first and then members, and then killed a host. All 2,200 turns were right, and so were 3,708 in a later run.
+
+The probes `backups_in_a_storm`, `lost_cells` and `growing_in_a_storm` held with the switch on, one run each. The first try of `lost_cells` hung for a reason of the audit's own: its changed copy of the package could not find the checkout's etcd.
+
+**No run of random faults noticed a takeover that left the old log open.** A host that is cut off gives its log up by itself, and a result that it commits late is the same one that its heir commits. The probe `paused_writers` only pauses hosts, whose agents note the time at which each timer ended. Without the closing, two hosts note different times for one timer. The sessions' events were the same even then.
 
 ## What is left
 
-1. **The overhead,** which is all that keeps it off. See [what stands in the way](overhead-of-frames.md#what-stands-in-the-way). `experiments/frames_by_default.patch` turns it on, and deletes the wait of compaction for a laggard.
-2. **The audit does not reach a log's closing.** With frames on, `--profile deposed --without fence` fails on seed 76, as it should. It holds on seed 53792788, with keys too. But `--without log-closing` held on both seeds that I tried, probably because a host that is cut off gives its log up by itself. So only the simulator checks that rule. The probes `backups_in_a_storm`, `lost_cells` and `growing_in_a_storm` have not finished with frames.
-3. **A member that was away for 40 s** is sound in 18 s on real machines, where the target is 15. I did not break that down.
-4. **A starved member.** Run the second command above with `benchmarks/log_load.py` on a quiet machine. If the member does not stay level, combine the tips or drop the rule.
-5. **A shard that waits for a lost frame** cannot copy its pieces to keys, so it keeps the rest of its frames until they are given up.
+1. **The overhead.** See [what stands in the way](slowest-steps.md#what-stands-in-the-way). `experiments/frames_by_default.patch` turns frames on, and deletes the wait of compaction for a laggard.
+2. **A member that was away for 40 s** was sound in 18 s on real machines, where the target is 15, and in 48 s beside a million blobs. [It has since been made faster](a-members-return.md), but not measured there again.
+3. **A million resting sessions** make etcd's file 0.6 to 1.1 GB, where the target is 0.15. Only moving their rows out of etcd would change that.
+4. **A shard that waits for a lost frame** cannot copy its pieces to keys, so it keeps the rest of its frames until they are given up. Its log is closed, so that does not grow. Copying the rest would change where `give-up-frames` cuts, which is not worth the risk.
+5. **The one simulated trial with stale steps** has not come back, so it has no test.

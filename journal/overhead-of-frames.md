@@ -1,6 +1,6 @@
 # What frames add to a step
 
-[The log in frames](log-in-frames.md) was to become the default once a step's overhead was no worse than with keys at the median, and a third less at p99. **It is level at the median and worse at p99, so it stays off.** No log could meet that target under `peak`, since the time goes to the hosts.
+[The log in frames](log-in-frames.md) was to become the default once a step's overhead was no worse than with keys at the median, and a third less at p99. **It is level at the median and worse at p99, so it stays off.** No log could meet that target under `peak`, since the time goes to the hosts. [A later entry](slowest-steps.md) traces that time.
 
 ## The limit
 
