@@ -86,3 +86,7 @@ Each has a test on the virtual clock.
 ## A move begins a lease's wait again
 
 A random trial with `lease_grace_s = 30` stalled one session for 70 s. Its sandbox and every host had restarted, so its owner had to wait 38 s for the old holder. Each new owner counts that on its own clock, and the shard went to a host that joined 12 s before the end. Balancing now leaves such a shard. A drain or a loss still begins the wait again. To end that, a revocation would have to carry the ledger's uptime.
+
+## Ready while shards move
+
+A host was ready only while every shard of its cell had an owner. In a deploy of 45 busy hosts, 1 to 20 of the 4,096 shards nearly always had none, and no restarted host was ready for up to 254 s. Now a host is also ready once over nine tenths have had owners for 3 s. A request for one of the others waits for its owner, as it always did. I have tested that only on the virtual clock.

@@ -1,6 +1,7 @@
 """How shards move between hosts that work."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -73,3 +74,15 @@ async def test_balancing_leaves_a_shard_that_waits_out_a_lease(c):
     owner._peers._weight._become(1)
     await reach(lambda: len(owner.shards) == 1, 3)
     assert state.shard.owned and state.lease.timer
+
+
+@pytest.mark.parametrize(("count", "stays_ready"), [(2, True), (20, False)])
+@simulated(hosts=2, shards=100)
+async def test_a_few_shards_that_are_moving_make_no_host_unready(c, count, stays_ready):
+    await asyncio.sleep(5)
+    for host in c.hosts.values():
+        host._ownership._take = AsyncMock()
+    for shard in [*c.hosts["host-0"].shards][:count]:
+        c.hosts["host-0"]._owned_shards.give_up(shard)
+    await asyncio.sleep(1)
+    assert [host.ready for host in c.hosts.values()] == [stays_ready] * 2

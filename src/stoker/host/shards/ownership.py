@@ -44,6 +44,9 @@ LEAVING_S = 10.0
 """Hosts send shards to other cells at their own paces, so balance waits this long after each."""
 HEAD_START_S = 0.35
 """Hundreds of idle shards would hold up the few with working sessions, so those go first."""
+OWNERLESS_SHARE_MAX, SETTLED_S = 0.1, 3.0
+"""In a large cell some shards are nearly always moving, and that must not make every host unready.
+So a host is ready too once fewer than this share have had no owner for this long."""
 TAKES_AT_ONCE = 12
 """Transactions. What is left waits for the next heartbeat, and a new plan."""
 
@@ -113,13 +116,22 @@ class Ownership:
         self._offers: dict[int, offers.Offer] = {}
         self._poked = asyncio.Event()
         self._now = asyncio.get_running_loop().time
-        self._even_s = self._now()
-        """When it last had no more than its share."""
+        self._even_s = self._short_s = self._now()
+        """When it last had no more than its share, and when many shards last had no owner."""
 
     @property
     def all_owned(self) -> bool:
-        """Whether it reaches the ledger, and every shard of the cell has an owner."""
-        return self._peers.confirmed and self._heads.owned.keys() <= self._peers.hosts.keys()
+        """Whether it reaches the ledger, and every shard of the cell has an owner, or nearly every
+        one has had for a while."""
+        ownerless = self._note_ownerless()
+        return self._peers.confirmed and (not ownerless or self._now() > self._short_s + SETTLED_S)
+
+    def _note_ownerless(self) -> int:
+        hosts = self._peers.hosts
+        count = sum([len(its) for name, its in self._heads.owned.items() if name not in hosts])
+        if count >= OWNERLESS_SHARE_MAX * len(self.here):
+            self._short_s = self._now()
+        return count
 
     def cell_of(self, shard: int) -> int | None:
         """The cell that has the shard, or had it when this one last knew. None if it never knew."""
@@ -203,6 +215,7 @@ class Ownership:
         if not all(heartbeat.writes_versions for heartbeat in monitor.hosts.values()):
             heads.forget_versions()
         await heads.catch_up(reads.versions)
+        self._note_ownerless()
         if not self._peers.may_own or heads.owned.keys() - reads.owners - monitor.hosts.keys():
             return
         hosts = self._peers.candidates()
