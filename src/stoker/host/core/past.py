@@ -8,8 +8,9 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import Record
 from stoker.protocol.outcomes import OK, Entry
 
-ENDED_S = 30.0
-"""The text of a call that has committed is kept this long, for a viewer who was reconnecting."""
+ENDED_S = 90.0
+"""The text of a call that has committed is kept this long, for a viewer who was reconnecting. One
+whose last push was lost learns of that only when its poll ends, and an outage may come on top."""
 
 
 class PastReply(NamedTuple):

@@ -61,7 +61,7 @@ class Follower:
         self.credential = rq.CREDENTIAL.get()
         self.audience: Audience | None = None
         self.held: rq.LiveUpdate | None = None
-        """An update that is too large to push. It ends the poll."""
+        """An update that cannot be pushed. It ends the poll."""
         self.cursor = request.tokens_after or ""
         self.seen, *places = self.cursor.split(",")
         since, _, through = self.seen.partition("-")
@@ -72,6 +72,10 @@ class Follower:
         for place in places:
             future, offset, digest = place.split(":")
             self.positions[future] = int(offset), int(digest, 16)
+
+    def hold(self, update: rq.LiveUpdate) -> None:
+        self.held = update
+        self.shard.notify(self.id)
 
     def catch_up(self, since: int) -> None:
         """The viewer has every call that has ended."""
@@ -271,18 +275,19 @@ class LivePusher:
             follower.cursor = update.base  # The viewer hears of the new one with its next piece.
             return None
         if update.chars > PUSHED_CHARS_MAX:
-            follower.held = update
-            follower.shard.notify(follower.id)
+            follower.hold(update)
             return None
         return update
 
     async def _push(self, updates: list[tuple[Follower, rq.LiveUpdate]]) -> None:
-        """A token's rights are checked after the text exists. A viewer whose push is left out sees
-        a gap, and its own next request is refused."""
+        """A token's rights are checked after the text exists. An update that may not be pushed
+        ends its poll, whose reply is checked by itself. No later push might show the gap."""
         try:
             if any(follower.credential for follower, _ in updates):
                 await self._hold_lease()
         except Unavailable:
+            for follower, update in updates:
+                follower.hold(update)
             return
         batches = defaultdict[str, list[tuple[int, rq.LiveUpdate]]](list)
         here, listeners, verify = self._endpoint.address, self._listeners, self._tenants.verify
@@ -290,8 +295,7 @@ class LivePusher:
             try:
                 verify(follower.credential)
             except Unauthorized:
-                follower.held = update
-                follower.shard.notify(follower.id)
+                follower.hold(update)
                 continue
             assert follower.place is not None
             address, serial = follower.place
