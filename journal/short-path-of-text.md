@@ -94,7 +94,24 @@ The ratio with one agent watched was not measured again.
 
 ## Viewers through a takeover
 
-A recovered reply lacked its label, since only the agent knew that. A watched model call's entry now has it. A new owner kept only the replies of the last 10 s, where a resumed viewer is promised 30, and **kept none of ended agents if the session came from a standby's copy.** Both are mended. A compaction still drops an ended agent's records, and `tests/known` has that.
+A recovered reply lacked its label, since only the agent knew that. A watched model call's entry now has it. A new owner kept only the replies of the last 10 s, where a resumed viewer was promised 30, and **kept none of ended agents if the session came from a standby's copy.** Both are mended.
+
+### 46 wrong texts in 5.5 million
+
+A run of `production-real-size` on `52fc88fb` left that many replies cut short on their viewers' screens, nearly all while live hosts were losing their shards. Most were an agent's last or next to last, and some viewers lacked the next reply altogether.
+
+My first guess was a push that was lost before a silence. Storms that only deposed live owners, killed them or cut their links found nothing. It took two harassers at once, with a slow ledger, deaf hosts and outages of 35 s. Then there were three causes:
+
+1. **A compaction forgot replies while a viewer was a few seconds behind.** An agent's records went into a chunk, the agent ended, and the shard moved. The heir looked for ended agents' replies only in the log's tail. This gave just the symptoms of the real run, so I take it for the main cause, though I did not trace that run's cases.
+2. **Replies were kept for 30 s, which is one poll.** A viewer learns of a lost last push only when its poll ends, and an outage can come on top. They are now kept for 90 s, which I estimate at 1.2 GB more over a whole cell's hosts.
+3. **A push that lacked the tokens' lease was dropped.** It now ends its poll, and goes in the reply.
+
+| For the first | Verdict |
+|---|---|
+| Put off compacting a session whose viewer is away | No. One session holds up the trimming of its shard's log, and the owner cannot tell that a viewer is behind |
+| **A history keeps its ended children's last 90 s of watched replies** | Chosen. It follows from the records, so snapshots and standbys' copies have it too. A compaction keeps those records |
+
+They go when the session rests, so that a resting session is no larger. A viewer who misses a turn's end, a compaction and a move therefore still lacks that text, though it gets the event that replaces it. `tests/known` has that. The storm failed 2 of 3 seeds at first, 1 of 9 other seeds with the last two causes mended, and none of 8 of those with all three. Each seed had 40 viewers.
 
 A busy cell's very first viewer still sees nothing of the calls that have begun. The only cure is to stream every call. In `benchmarks/engine_calls.py` a streamed call of 80 KB costs its model node 630 µs and an unstreamed one 110, so that would add at least 1.5 cores to the 2.9 of `peak`'s model nodes.
 

@@ -2,12 +2,10 @@
 
 import asyncio
 
-import pytest
-
 from stoker.host.core import live
 from tests.known.test_sessions import known
 from tests.live.rig import Viewer, simulated
-from tests.live.test_viewers import resume_after_a_takeover
+from tests.live.test_viewers import compact, resume_after_a_takeover
 
 
 @known("no engine shows the start of a request that was not streamed")
@@ -22,15 +20,8 @@ async def test_a_busy_cells_first_viewer_sees_a_reply_as_it_is_made(c, monkeypat
     assert viewer.texts
 
 
-@known("a compaction drops the records of agents that have ended")
+@known("a session that rests keeps no replies of the agents that have ended")
 @simulated(hosts=3)
-async def test_a_resumed_viewer_gets_the_replies_that_were_compacted_before_a_takeover(c):
-    async def compact():
-        for manager in c.hosts["host-0"]._owned_shards.managers.values():
-            manager.compact_soon()
-        await asyncio.sleep(2)
-
-    pieces = await resume_after_a_takeover(c, [[20, 20], [40] * 12], 5, compact)
-    if not any(it.future == "0.2.1" for it in pieces):
-        pytest.fail("not even the working agent's replies were recovered")
+async def test_a_resumed_viewer_gets_the_replies_of_a_turn_that_was_compacted_at_rest(c):
+    pieces = await resume_after_a_takeover(c, [[20, 20]], 5, compact)
     assert any(it.future == "0.1.1" for it in pieces)

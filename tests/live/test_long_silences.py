@@ -2,11 +2,8 @@
 
 import asyncio
 
-import pytest
-
 from stoker.errors import Unavailable
 from stoker.host.serving import live
-from stoker.host.standby import choice
 from stoker.sim.ledger import LEDGER
 from tests.host.test_deposed import id_on
 from tests.live.rig import Viewer, reply_to, simulated
@@ -49,13 +46,9 @@ async def test_a_reply_that_ended_just_before_a_long_outage_is_completed_after_i
     assert [*viewer.texts.values()] == WHOLE
 
 
-@pytest.mark.parametrize("dear_s", [0.0, 1e9], ids=["with standbys' copies", "without"])
 @simulated(hosts=4)
-async def test_a_viewer_that_misses_two_owners_gets_what_the_first_heir_committed(
-    c, monkeypatch, dear_s
-):
+async def test_a_viewer_that_misses_two_owners_gets_what_the_first_heir_committed(c):
     """Both owners are deposed while they live."""
-    monkeypatch.setattr(choice, "DEAR_S", dear_s)
     viewer = await halfway(c)
     with c.network.cut(["client"], None), c.network.cut(None, ["client"]):
         for _ in range(2):

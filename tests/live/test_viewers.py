@@ -351,7 +351,7 @@ async def resume_after_a_takeover(c, counts, away_s, before_the_kill=None):
     first.task.cancel()
     await asyncio.sleep(away_s)
     if before_the_kill:
-        await before_the_kill()
+        await before_the_kill(c)
     c.kill("host-0")
     await asyncio.sleep(3)
     pieces = []
@@ -380,3 +380,20 @@ async def test_a_resumed_viewer_gets_the_replies_of_agents_that_ended_before_a_t
     if not any(it.future == "0.2.1" for it in pieces):
         pytest.fail("not even the working agent's replies were recovered")
     assert any(it.future == "0.1.1" for it in pieces)
+
+
+async def compact(c):
+    for manager in c.hosts["host-0"]._owned_shards.managers.values():
+        manager.compact_soon()
+    await asyncio.sleep(2)
+
+
+@pytest.mark.parametrize("dear_s", [0.0, 1e9], ids=["a standby has a copy", "it has none"])
+@pytest.mark.parametrize("away_s", [0.8, 5], ids=["before its agent's end", "after it"])
+@simulated(hosts=3)
+async def test_a_resumed_viewer_gets_a_reply_that_was_compacted(c, monkeypatch, dear_s, away_s):
+    monkeypatch.setattr(choice, "DEAR_S", dear_s)
+    pieces = await resume_after_a_takeover(c, [[20, 20], [40] * 12], away_s, compact)
+    first = [it for it in pieces if it.future == "0.1.0"]
+    assert first and first[-1].text.endswith("m0-0-19 ") and first[-1].label == "m0"
+    assert "".join(it.text for it in pieces if it.future == "0.1.1") == reply_to("m0-1- 20")

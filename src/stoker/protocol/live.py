@@ -28,6 +28,9 @@ START: Position = 0, 0
 TICK_S = 0.01
 """Controllers read streams at the multiples of this on the wall clock, and owners push a little
 later. So a session's calls share one write to each viewer. Clocks that disagree cost a tick."""
+ENDED_S = 90.0
+"""The text of a call that has committed is kept this long, for a viewer who was reconnecting. One
+whose last push was lost learns of that only when its poll ends, and an outage may come on top."""
 TEXT_CHARS_MAX = 1_000_000
 """Past this, the older half of a call's text is forgotten."""
 _PIECES_MAX = 1024

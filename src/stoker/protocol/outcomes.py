@@ -211,5 +211,5 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     """A step's pool. Empty before format 4."""
     stop: str = ""
     """As in `Result`. Empty before format 4."""
-    label: str = ""
-    """Of a model's call that viewers may come back for, at another owner. Empty before format 6."""
+    label: str | None = None
+    """Only a model's call has one, if viewers may come back for it at another owner."""

@@ -13,12 +13,12 @@ from math import inf
 from msgspec import json
 
 from stoker.host.core.effects import Outbox, SendToNode, TextStirred
-from stoker.host.core.past import ENDED_S, PastReply, replies_since
+from stoker.host.core.past import PastReply, replies_since
 from stoker.host.core.state import SENT, FutureState, HostState, SessionState, ShardState, StepState
 from stoker.host.storage.history import History
 from stoker.limits import SESSION_BYTES_MAX
 from stoker.protocol.deltas import Reasoning, ToolDelta, text_in
-from stoker.protocol.live import START, LiveText
+from stoker.protocol.live import ENDED_S, START, LiveText
 from stoker.protocol.outcomes import OK
 from stoker.protocol.steps import Follow, Tokens
 

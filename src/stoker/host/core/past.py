@@ -1,16 +1,13 @@
 """The replies that models have just given, by future, for a viewer who was away meanwhile."""
 
 from collections.abc import Iterable
-from itertools import takewhile
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Record
+from stoker.protocol.live import ENDED_S
 from stoker.protocol.outcomes import OK, Entry
-
-ENDED_S = 90.0
-"""The text of a call that has committed is kept this long, for a viewer who was reconnecting. One
-whose last push was lost learns of that only when its poll ends, and an outage may come on top."""
 
 
 class PastReply(NamedTuple):
@@ -20,9 +17,10 @@ class PastReply(NamedTuple):
 
 
 def replies_since(history: History, at: float) -> dict[str, PastReply]:
-    """Those in the journals of the agents that have not ended."""
+    """Those that a history has, of its live agents and of those that ended in this turn."""
     journals = history.journals.values()
-    return _replies(entry for journal in journals for entry in _since(reversed(journal), at))
+    live = (entry for journal in journals for entry in _since(reversed(journal), at))
+    return _replies(chain(live, (it for it in history.last_replies.values() if it.at >= at)))
 
 
 def last_replies(tail: list[Record], wall: float) -> dict[str, PastReply]:
@@ -36,7 +34,7 @@ def _since(newest_first: Iterable[Entry], at: float) -> Iterable[Entry]:
 
 def _replies(entries: Iterable[Entry]) -> dict[str, PastReply]:
     return {
-        f"{entry.agent}.{entry.index}": PastReply(entry.at, bytes(entry.value), entry.label)
+        f"{entry.agent}.{entry.index}": PastReply(entry.at, bytes(entry.value), entry.label or "")
         for entry in entries
         if entry.status is OK and entry.finish_reason and entry.value
     }

@@ -19,7 +19,7 @@ from stoker.context import NodeContext
 from stoker.errors import Unauthorized, Unavailable
 from stoker.host.core import events
 from stoker.host.core.live import Audience, LiveCall
-from stoker.host.core.past import ENDED_S, PastReply, replies_since
+from stoker.host.core.past import PastReply, replies_since
 from stoker.host.core.state import SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
@@ -27,7 +27,7 @@ from stoker.host.storage.records import Row
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
 from stoker.protocol.entrances import entrance_of
-from stoker.protocol.live import START, TICK_S, Position
+from stoker.protocol.live import ENDED_S, START, TICK_S, Position
 from stoker.protocol.outcomes import OK
 
 PUSHED_CHARS_MAX = 16_000
@@ -331,7 +331,9 @@ def _from_journal(
         return call
     if session.tree and (agent := session.tree.live.get(path)):
         call.label = agent.label
-    if past := inherited.get(future):
+    if kept := session.history.last_replies.get(future):
+        call.reply, call.label = kept.value, kept.label or ""
+    elif past := inherited.get(future):
         call.reply, call.label = past.value, past.label or call.label
     for entry in reversed(session.history.journals.get(path, ())):
         if entry.index == int(index):

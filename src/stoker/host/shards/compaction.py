@@ -112,7 +112,7 @@ class _Chunk:
 def _needed(records: list[Record], history: History) -> list[Record]:
     """All but the steps of ended agents. The record that ended one has committed, so it is in the
     log or a chunk, and whoever reads it forgets that journal. A lent object's state outlives it,
-    and so do a checkpoint and a saved file."""
+    and so do a checkpoint, a saved file, and for a while the replies that viewers may lack."""
     journals = history.journals
     return [
         record
@@ -122,6 +122,7 @@ def _needed(records: list[Record], history: History) -> list[Record]:
         or r.timing is None
         or (r.state_version and r.lent)
         or (r.holds and r.holds.sets_a_name)
+        or (r.label is not None and f"{r.agent}.{r.index}" in history.last_replies)
     ]
 
 

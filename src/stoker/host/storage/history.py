@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from decimal import Decimal
 from itertools import chain, takewhile
+from math import inf
 from operator import attrgetter
 
 import msgspec
@@ -48,6 +49,7 @@ from stoker.host.storage.records import (
     Upgraded,
 )
 from stoker.protocol.bindings import Binding
+from stoker.protocol.live import ENDED_S
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Holds, OutcomeStatus, Saved, manifest_in
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.usage import UNUSED, Counts, with_step
@@ -73,6 +75,8 @@ _encode_sorted = msgspec.json.Encoder(order="sorted", decimal_format="number").e
 _WHOLE_BITS = 31
 _ANSWER_MARK = "?"
 _FORM_NOTES = ("literal", "kinds", "count")
+_LAST_REPLIES_MAX, _LAST_REPLY_BYTES_MAX = 256, 30_000
+"""A longer reply would have a blob of its own."""
 _VALUE, _STATE = attrgetter("value"), attrgetter("state")
 
 
@@ -271,6 +275,9 @@ class History(Struct):
     """The `Kept.request` of each of clients' latest changes."""
     usage: dict[str, Counts] = {}
     """By pool, over all its runs."""
+    last_replies: dict[str, Entry] = {}
+    """By future: what the watched children that have just ended said last. A viewer who is behind
+    may ask the next owner for it. It does not count in `size`, and goes when the session rests."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -459,6 +466,7 @@ class History(Struct):
             case Finished():
                 for agent in self._agents():
                     self._forget(agent)
+                self._drop_replies(inf)
                 self.questions = {}
                 self.finished, self.halted, self.suspects = record, "", {}
                 self.size += weight(record)
@@ -481,6 +489,7 @@ class History(Struct):
                     self.pins.setdefault(agent, {})[index] = replace(record, files=found)
             case Rested():
                 self.at_rest = self.has_rested = True
+                self._drop_replies(inf)
             case Replayed(code, old_rested_at, is_accepted):
                 self.opened = replace(self.opened, code=code)
                 self._read_old_rest(old_rested_at)
@@ -706,10 +715,31 @@ class History(Struct):
             if entry.index == CANCEL_INDEX and entry.fingerprint and entry.agent == ROOT:
                 self.size += RECORD_BYTES * (cancel_id(entry.fingerprint) not in self.message_ids)
                 self.message_ids[cancel_id(entry.fingerprint)] = None
-            self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result
+            child = f"{entry.agent}.{entry.index}"  # if this is a child's result
+            if child in self.journals:
+                self._keep_replies(self.journals[child], entry.at - ENDED_S)
+            self._forget(child)
         elif pool := entry.pool:
             self.usage[pool] = with_step(self.usage.get(pool, UNUSED), entry.timing)
         return entry
+
+    def _keep_replies(self, journal: list[Entry], since: float) -> None:
+        """Take them out of a journal that is about to be forgotten."""
+        start = len(journal)
+        while start and journal[start - 1].at >= since:
+            start -= 1
+        for place, entry in enumerate(journal[start:], start):
+            if entry.label is not None and 0 < len(entry.value) <= _LAST_REPLY_BYTES_MAX:
+                entry.value, journal[place] = bytes(entry.value), replace(entry)
+                self.last_replies[f"{entry.agent}.{entry.index}"] = entry
+        self._drop_replies(since)
+
+    def _drop_replies(self, before: float) -> None:
+        if kept := self.last_replies:
+            surplus = len(kept) - _LAST_REPLIES_MAX
+            for place, (future, entry) in enumerate([*kept.items()]):
+                if place < surplus or entry.at < before:
+                    kept.pop(future).value = b""
 
     def _forget(self, agent: str) -> list[Entry]:
         journal = self.journals.pop(agent, [])

@@ -140,7 +140,7 @@ def _stub_for(record: Record, size: int) -> Spilled:
     """It keeps what a takeover reads without the blobs, and nothing whose size a user chooses."""
     match record:
         case Entry():
-            bare = replace(record, value=b"", state=None, finish_reason="", stop="", label="")
+            bare = replace(record, value=b"", state=None, finish_reason="", stop="", label=None)
             return Spilled(bare, size)
         case Opened() | Restarted():
             return Spilled(replace(record, args=b""), size)
