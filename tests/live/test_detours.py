@@ -48,8 +48,10 @@ async def watch(url, before_the_end=None, **options):
     assert joined(pieces) == text_of(LINES, 3)
 
 
-async def test_a_stream_moves_to_the_owner_with_every_word_once(rig):
+@pytest.mark.parametrize("is_ready", [True, False])
+async def test_a_stream_moves_to_the_owner_with_every_word_once(rig, is_ready):
     owner = at_the_owner(rig)
+    owner.ready = is_ready  # No host is, while any shard lacks an owner.
     await watch(rig.url, lambda: wait_for(lambda: owner.seen))
 
 

@@ -189,14 +189,23 @@ async def _health(request: web.Request) -> web.StreamResponse:
     return await reply(request, {"status": "ok"})
 
 
-async def _ready(request: web.Request) -> web.StreamResponse:
+def _require_ready(request: web.Request) -> None:
     if SESSIONS in request.app and not request.app[SESSIONS].ready:
         raise Unavailable(
             "this host cannot reach the ledger or most hosts, or a shard has no owner"
         )
     if not request.app[_HAS_APP]():
         raise Unavailable("this sandbox is still importing the app, or cannot start a worker")
+
+
+async def _ready(request: web.Request) -> web.StreamResponse:
+    """A host that is not ready still serves its own sessions' viewers, so it names itself too."""
     headers = ((HOST_HEADER, entrance.id),) if (entrance := request.app.get(ENTRANCE)) else ()
+    try:
+        _require_ready(request)
+    except Unavailable as error:
+        (refusal := error_reply(error)).headers.extend(headers)
+        return refusal
     return await reply_encoded(request, b'{"status":"ok"}', headers=headers)
 
 

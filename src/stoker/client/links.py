@@ -418,8 +418,8 @@ class HttpLink:
         return HttpLink(url, self._token, self._ssl)
 
     async def leads_to(self, entrance: Entrance, timeout_s: float) -> bool:
-        """Whether that very host answers here, and is ready. It is asked without the token, since
-        a stranger may have its address on this side of a tunnel. A stream reuses the connection."""
+        """Whether that very host answers here. It is asked without the token, since a
+        stranger may have its address on this side of a tunnel. A stream reuses the connection."""
         with suppress(StokerError, TimeoutError), self._translating():
             pool, url = self._pool("waiting"), f"{self.name}/ready"
             asking = pool.get(url, headers={"Authorization": ""}, allow_redirects=False)
