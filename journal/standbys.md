@@ -108,6 +108,17 @@ The run above had the limit on load count only while the standby's loop lagged b
 
 Load is slower to change. Now no host sends or takes a standing copy above 60% load, or changes a standby. **So hosts that are busier than that lose a host at the cold design's cost,** and the figures above flatter them: only the kill came while the hosts were under 60%. A handover still gets its copies.
 
+### A silent tenth
+
+`lost_hosts.py --sessions 100 --hosts 4 --faults tenth --seed 7441` ran once on six cores, at `0b62a5cd`. Each share is rounded up, so a quarter of the hosts went silent for 30 s. Every answer was right, and short steps were 2.3.
+
+| | Longest wait, s | Target |
+|---|---|---|
+| Before a method whose holder was lost, with 1 s of restoring | **7.9** | 7 |
+| A model call of a plain agent, answered as the fault ended | **18** | 4 |
+
+I did not trace the second. That call may have begun again elsewhere and been overtaken by its old server, as in [the cuts](cuts-again.md#when-lost-steps-start-again).
+
 ## What is left
 
 1. Keep the old owner's sessions as the copies after a handover. Today they are dropped and built again, so a deploy replays each session about three times, and a loss just afterwards is cold.
