@@ -11,7 +11,9 @@ import numpy as np
 
 TURNS, AGENTS, CACHE_K, LANE_K = 40_000, 7.5, 1310.72, 20.0
 SERVERS, THINK_S, TURN_S = 400, 1570, 400
-TASK_K, SHARED_K, BLOCK_K, PLANNER_K = 2.0, 2.0, 0.512, 9.0
+TASK_K, BLOCK_K, PLANNER_K = 2.0, 0.512, 9.0
+SHARED_K = 5.0
+"""Once for each turn, since tenants have salts: the system prompt, their text and the brief."""
 rng = np.random.default_rng(1)
 
 

@@ -36,10 +36,6 @@ class Options:
     """Where sandboxes are the limit and a tool's short calls look like its long ones, short steps
     went from 75x to 3.5x. It is off because that cost a quarter of the steps, and still misses 3x.
     Turn it on for such a fleet if prompt steps count for more. See journal/pauses.md."""
-    prices_without_store: float = 0
-    """Lowers p99 slowdown by 5 to 10% on fan-outs, and ends their long holds. It is off because
-    short steps were later on some drawn scenarios. Turn it on, with `prices`, for a pool with a
-    host tier whose turns fan out and take minutes. See journal/prices.md."""
 
     @classmethod
     def read(cls, options: Mapping[str, float]) -> "Options":

@@ -31,7 +31,7 @@ LANE_BACKLOG_S, TURNED_AWAY_BACKLOG_S = 1.8, 0.9
 """Lanes that are never idle need the first as their mean backlog. While sessions are turned away,
 prompt steps count for more than the last few of those, and it falls as far as the second."""
 TURNED_AWAY = 0.1
-"""It has fallen all the way with so many refused sessions for each running agent."""
+"""So many refused sessions for each running agent are no passing burst."""
 LANE_FILL_MAX = 3.0
 """One server that is far behind counts for no more."""
 LIKELY_LOST = 0.4
@@ -44,8 +44,13 @@ COMING = 0.5
 """An agent that goes on counts for this much of a slot in its sandbox, until that shows there."""
 
 
+def share_turned_away(demand: Demand) -> float:
+    """From 0 to 1: how surely the line at admission shows a lasting overload."""
+    return min(demand.refused / (TURNED_AWAY * demand.running + 1), 1.0)
+
+
 def plan_lanes(plan: PoolPlan, loads: Sequence[Load], demand: Demand) -> None:
-    away = min(demand.refused / (TURNED_AWAY * demand.running + 1), 1.0)
+    away = share_turned_away(demand)
     plan.lane_backlog_s = most_s = LANE_BACKLOG_S + away * (TURNED_AWAY_BACKLOG_S - LANE_BACKLOG_S)
     fills = [min(load.backlog_s / most_s, LANE_FILL_MAX) for load in loads]
     plan.lane_fill = max(fmean(fills), 1e-3)

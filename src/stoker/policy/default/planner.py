@@ -9,9 +9,9 @@ from statistics import fmean
 
 from stoker.config import SANDBOX_POOL
 from stoker.policy.default.estimates import Average
-from stoker.policy.default.limits import PoolLimit, add_up, share_out
+from stoker.policy.default.limits import CROWD, PoolLimit, add_up, share_out
 from stoker.policy.default.options import Options
-from stoker.policy.default.pauses import plan_lanes
+from stoker.policy.default.pauses import plan_lanes, share_turned_away
 from stoker.policy.default.store import StorePlan, is_shared
 from stoker.policy.default.strain import PAUSE_AT_MAX, Headroom, Strain
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
@@ -35,6 +35,8 @@ PRICE_S = 5.0
 PAUSED_FILL, SPACIOUS_FILL = 0.95, 0.45
 """Agents pause while all contexts at work fill less of the caches than the first. Below the second,
 those that pause keep no new session out."""
+ROOMY_FILL, OVERLOAD_S = 0.68, 60.0
+"""With no store, prices need caches that are emptier, and no crowd that waits for about so long."""
 LOSING_FILL = 0.8
 """With fuller caches, some agents lose their contexts while they wait for tools."""
 PACE_NOISE = 1.1
@@ -56,6 +58,7 @@ class GlobalPlanner:
         self._limits: defaultdict[str, PoolLimit] = defaultdict(PoolLimit)
         self._strains: defaultdict[str, Strain] = defaultdict(Strain)
         self._prices: defaultdict[str, Average] = defaultdict(lambda: Average(PRICE_S))
+        self._crowds: defaultdict[str, Average] = defaultdict(lambda: Average(OVERLOAD_S))
         self._headroom = Headroom()
         self._stores: dict[str, StorePlan] = {}
         self._learnt: dict[str, Summary] = {}
@@ -141,7 +144,7 @@ class GlobalPlanner:
         # A host that is not heard is taken to be like the others.
         demand = add_up(demands, 1 / min(sum(each.share for each in summaries) or 1.0, 1.0))
         if self._options.prices and plan.cached and costs != PRIOR and not costs.is_lane:
-            self._price(name, plan, loads, demands, now)
+            self._price(name, plan, loads, demands, demand, now)
         elif self._options.pausing and costs.is_lane and plan.cache_fill > LOSING_FILL:
             plan_lanes(plan, loads, demand)
         plan.goal = fmean([each.goal for each in demands if each.goal] or [plan.goal])
@@ -158,14 +161,23 @@ class GlobalPlanner:
         return plan
 
     def _price(
-        self, name: str, plan: PoolPlan, loads: Sequence[Load], demands: list[Demand], now: float
+        self,
+        name: str,
+        plan: PoolPlan,
+        loads: Sequence[Load],
+        demands: list[Demand],
+        demand: Demand,
+        now: float,
     ) -> None:
-        """With no store, brief turns gain more by pacing and by the caches that pauses take."""
+        """With no store, brief turns gain more by pacing and by the caches that pauses take. And
+        prices cost a few percent of throughput there, which an overloaded pool cannot spare."""
         plan.probed, plan.shared = True, is_shared(demands)
         if plan.shared:
             self._stores.setdefault(name, StorePlan(now)).update(plan, loads, now)
         unhurried = not plan.paced and self._turns[name] >= TURNS_MIN
-        plan.priced = plan.shared or (unhurried and bool(self._options.prices_without_store))
+        crowd = max(share_turned_away(demand), demand.wanting > CROWD * demand.running)
+        roomy = self._crowds[name].update(crowd, now) < 0.5 and plan.cache_fill < ROOMY_FILL
+        plan.priced = plan.shared or (unhurried and roomy)
         plan.price = self._prices[name].update(fmean([load.price for load in loads]), now)
         paused = sum(each.paused_k for each in demands) / (
             sum(load.cache_k for load in loads) or inf

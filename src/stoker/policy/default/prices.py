@@ -23,7 +23,7 @@ SERIAL_BASE = 14
 pool served 5% fewer such turns."""
 BRIEF_STEPS = 5000
 """One prefill next door can ruin a turn whose floor is much less than so many engine steps."""
-MISS_TOLL, WAIT_TOLL, LOAD_TOLL = 6, 3, 20
+MISS_TOLL, WAIT_TOLL, LOAD_TOLL = 2, 3, 20
 """Harm that shows later: in mean servers' prices for a context that is computed twice, and in mean
 steps' prices for a wait, which makes short steps late, and for a load, which others wait behind."""
 BACKLOG_TOLL = 3
