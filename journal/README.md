@@ -34,6 +34,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [What the policy achieves, and what each mechanism is worth](policy-results.md)
 - [One price for each step](prices.md)
 - [Pausing agents after long calls](pauses.md)
+- [Keeping up with full caches](full-caches.md)
 - [Moving a reply that is under way](moving-replies.md)
 - [Shared prefixes on a GPU](shared-prefixes-on-a-gpu.md)
 - [Rebuilding the policy: hosts and the global controller](policy-two-levels.md)

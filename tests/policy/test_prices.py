@@ -129,3 +129,10 @@ def test_tiers_that_are_not_shared_are_not_taken_for_a_store(tmp_path):
     play(tmp_path, "cluster.policy_options.prices=1")
     assert any(plan.probed for plan in WATCHED.plans)
     assert not any(plan.shared for plan in WATCHED.plans)
+
+
+@pytest.mark.parametrize(("sessions", "priced"), [(40, True), (200, False)])
+def test_a_pool_with_no_store_has_prices_unless_a_crowd_waits(tmp_path, sessions, priced):
+    play(tmp_path, f"load.sessions={sessions}")
+    plans = WATCHED.plans[1600:]
+    assert sum(plan.priced == priced for plan in plans) > 0.9 * len(plans)

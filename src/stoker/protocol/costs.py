@@ -30,8 +30,9 @@ class Costs(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def is_lane(self) -> bool:
-        """Prefill has a lane of its own, beside which requests decode."""
-        return self.stall < 0.5
+        """Prefill has a lane of its own, beside which requests decode. Fits of such engines come
+        to under 0.2, and those of others have sunk to 0.4."""
+        return self.stall < 0.33
 
     def decode(self, k: float) -> float:
         """What a request with this context adds to each step."""
