@@ -142,11 +142,38 @@ That is not enough where the contexts of working agents outgrow the caches. Thes
 
 So refreshes and slices are not the cause. Larger caches or a store should end it, but I ran neither.
 
+That reading was wrong: [another entry](full-caches.md) has the causes on real machines.
+
+### With no store, a third time
+
+Pauses were not the cause of the losses. One run each, on 8 servers and seed 1, as p99 / short steps / steps a second:
+
+| | No prices | Prices, no pauses | Prices and pauses | And a toll of 2 on misses, for 6 | And of 0.7 |
+|---|---|---|---|---|---|
+| `gpu-prefixes` | 5.94 / 1.4 / 48.4 | 5.83 / 1.7 / 48.4 | 5.67 / 1.6 / 48.5 | 5.65 / 1.7 / 48.1 | 5.68 / 1.8 / 47.4 |
+| `gpu-peak` | 2.79 / 1.2 / 110.0 | 2.57 / 1.5 / 110.2 | 2.60 / 1.5 / 110.2 | 2.49 / 1.7 / 109.7 | 2.48 / 1.7 / 108.8 |
+| Draw 60922 | 38 / 1.3 / 22.2 | 38 / 1.7 / **20.8** | | | |
+| Draw 60923 | 25 / 1.7 / 134 | 25 / **5.0** / **128** | | | |
+| Draw 60930 | 3.5 / 2.7 / 27.6 | 3.6 / **3.1** / 27.6 | | | |
+| Draw 60913 | 9.2 / 3.1 / 8.0 | 8.8 / **3.5** / 8.0 | | | |
+
+Every loss is in a pool that is overloaded or whose caches are nearly full. There cheap steps queue on full servers and cannot be passed on. So prices are now on with no store, but only while the caches are under 68% full and no crowd waits, and the switch is gone. Counting only refused sessions as a crowd was not enough: draw 60923 opens its sessions idle, had prices for a minute, and its short steps took 7.0x. With held agents counted too, they take 1.9x.
+
+| p99, with that rule and with `prices = 0` | |
+|---|---|
+| `gpu-prefixes`, seeds 31 and 32 | 6.30 and 7.49; 6.52 and 6.90 |
+| `gpu-peak`, seed 31 | 2.37 and 2.44 |
+| Draws 60914 and 60919 | 1.94 and 2.25; 4.79 and 4.93 |
+
+The longest stalls of `gpu-prefixes` fell from 299 and 148 s to 155 and 89 s. Its target of 5.3 is still missed. Nine tenths of what its slowest turns lose goes to batch-mates, and with no store a step cannot leave them.
+
+**Prices cannot be the one rule yet,** so the earlier placement stays. Lanes, brief turns and overload each need it.
+
+A fit's `stall` had sunk to 0.4 on a small batched fleet, which then passed for lanes and lost its prices. The line between the two kinds is now 0.33, for 0.5.
+
 ## What is left
 
-1. **Pools with no store.** Try prices there without pauses, which are the likely cause of those losses. Only then can `Placement.chat` and `moves.py` go.
-2. **Cold crowds on the trace.** When every session begins with a cold context, turns stand still for 2 to 3 minutes, and for 14 at twice the load.
-3. **A tenant beyond its share** has later short steps with prices than without.
-4. **Probes through the gateway,** where no agent makes two calls. A pool that serves only the gateway has no prices.
-5. **One real engine reading what another stored** has not been run. vLLM runs here only with a worker of our own, which has no connector's half. The probe rests on `cached_tokens` counting such blocks.
-6. **A priced step's CPU** was not measured by itself. Such a step is streamed, and its host mostly sends the whole chat.
+1. **Cold crowds on the trace.** When every session begins with a cold context, turns stand still for 2 to 3 minutes, and for 14 at twice the load.
+2. **A tenant beyond its share** has later short steps with prices than without.
+3. **One real engine reading what another stored** has not been run. vLLM runs here only with a worker of our own, which has no connector's half. The probe rests on `cached_tokens` counting such blocks.
+4. **A priced step's CPU** was not measured by itself. Such a step is streamed, and its host mostly sends the whole chat.
