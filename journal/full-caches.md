@@ -38,7 +38,7 @@ The fit took trips for prefill, and overrated it by 30 to 50%, so the gate shut 
 
 **2. Tenants' salts.** Each tenant has its own `cache_salt`, so the system prompt of 3,000 tokens is held once for each tenant on each server. The rig had no salts, and the controllers' picture of their caches ignored them. On real processes they learnt capacities of 1,115,000 to 1,230,000 tokens from their surprises, and now learn about 1,250,000. Salts take the rig's lanes from 66% to 76%, which is what the real run had.
 
-So a turn's agents should share a server. A second copy of a prefix now has a toll that rises with the lanes' pressure. That took lanes from 76% to 70% at half of today's toll, and from 77% to 74% through the burst at the whole of it. **It has a cost:** siblings' first steps wait for each other, and 0.35% of steps are late for that. A toll that rose with the caches' fill took the short steps of `peak` from 2.2 to 2.6, and a fixed one kept `shared-prefixes` on its slow servers, with a p99 of 1.72.
+So a turn's agents should share a server. A second copy of a prefix now has a toll that rises with the lanes' pressure. A toll of 10 took lanes from 76% to 70%, and 25 spared 3 points more through the burst. It is 20. **It has a cost:** siblings' first steps wait for each other, and 0.35% of steps are late for that. A toll that rose with the caches' fill took the short steps of `peak` from 2.2 to 2.6, and a fixed one kept `shared-prefixes` on its slow servers, with a p99 of 1.72.
 
 **3. Evictions passed for an emptied cache.** Two refreshes that came just too late made a controller forget every idle context. It then refreshed none, and lost them all. I found this by cutting the margin from 4% to 1.5%, which took lanes from 76% to 98%. With misses at the edge left out of that rule, a margin of 2% gives 78%. One error also surprised six requests in a row, each of which moved the capacity, so it now moves once.
 
@@ -67,7 +67,7 @@ RESULTS
 | Finer curves of rank; a heavier weight on memory in placement; preferring small victims | Within a point |
 | Engines that take ranks, which vLLM does not | 15 points less |
 
-There are 0.35 to 0.45 warmings a step. Four in five are refreshes, and they recompute under 1% as much as misses do. Their price is CPU and not the lane. An LRU engine needs them: its dead space is the inflow of dead tokens times the time between refreshes.
+There are 0.35 to 0.45 warmings a step. Three in four are refreshes, and they recompute under 1% as much as misses do. Their price is CPU and not the lane. An LRU engine needs them: its dead space is the inflow of dead tokens times the time between refreshes.
 
 ## What stands in the way
 
