@@ -88,15 +88,6 @@ def test_short_steps_stay_prompt_when_a_crowd_comes_to_four_slots():
     assert all(sim.run(p99(seed)) <= 3 for seed in range(1000, 1020))
 
 
-@known("a batch tenant's cold starts and late steps lower the budget that all tenants share")
-@pytest.mark.timeout(900)
-def test_users_short_steps_stay_prompt_beside_wide_batch_jobs(tmp_path):
-    times = ["run.warmup_s=200", "run.measure_s=200", "run.drain_s=150"]
-    job = make_job("noisy-tenant", times, sim=True, scale=0.003)
-    report = run_job(job, tmp_path / "out", lambda line: None, False)
-    assert report["short_steps"]["by_kind"]["coding"]["p99"] <= 3
-
-
 def short_steps(folder, scenario):
     (path := folder / "scenario.toml").write_text(LONG_CONTEXTS + scenario)
     job = make_job(str(path), [], sim=True)

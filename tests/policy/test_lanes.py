@@ -4,7 +4,9 @@ import pytest
 
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
+from stoker.policy.default.fit import Engine
 from stoker.policy.default.moves import better_peer
+from stoker.policy.default.pacing import IN_ORDER_S, PASSING_TRIES, Pacer
 from stoker.protocol.costs import Costs
 from stoker.protocol.signals import Directive, Load, PoolPlan
 from tests.policy.hosts import Host
@@ -89,3 +91,20 @@ def test_only_agents_that_have_likely_lost_their_contexts_pause_for_full_lanes()
     assert not host.dispatcher.released(host.now)
     lanes(0.5)
     assert host.dispatcher.released(host.now) == [tool]
+
+
+@pytest.mark.parametrize(("passed", "window"), [(True, 3), (False, 1)])
+def test_an_engine_that_ignores_priorities_gets_one_slice_at_a_time(passed, window):
+    (engine := Engine()).fit.follow(LANE)
+    pacer = Pacer(engine, 1000, yields=False)
+    for _ in range(PASSING_TRIES):
+        pacer.refreshed(passed, 0.0)
+    assert (pacer.window(1.0), pacer.window(IN_ORDER_S + 1)) == (window, 3)
+
+
+@pytest.mark.timeout(900)
+def test_users_short_steps_stay_prompt_beside_wide_batch_jobs(tmp_path):
+    times = ["run.warmup_s=200", "run.measure_s=200", "run.drain_s=150"]
+    job = make_job("noisy-tenant", times, sim=True, scale=0.003)
+    report = run_job(job, tmp_path / "out", lambda line: None, False)
+    assert report["short_steps"]["by_kind"]["coding"]["p99"] <= 3

@@ -16,7 +16,7 @@ from stoker.policy.default.estimates import Mean, Rate
 from stoker.policy.default.fit import SETTLED, Engine, Sent
 from stoker.policy.default.moves import better_peer, is_crowded
 from stoker.policy.default.options import Options
-from stoker.policy.default.pacing import AHEAD_S, PacedRequest, Pacer
+from stoker.policy.default.pacing import AHEAD_S, LANE_SLICES, PacedRequest, Pacer
 from stoker.policy.default.shadow import ShadowCache
 from stoker.policy.default.slots import Slots
 from stoker.policy.default.tariff import LOOK_TOKENS, Tariff
@@ -166,7 +166,7 @@ class ModelScheduler(BaseScheduler):
 
     def next_job(self, now: float) -> Job | None:
         pacer, self.wake_s = self._pacer, None
-        while self._cold and len(self._slicing) < pacer.window and self._serve_cold(now):
+        while self._cold and len(self._slicing) < pacer.window(now) and self._serve_cold(now):
             pass
         while job := self._slots.next(now):
             self._ready[job] = now
@@ -213,6 +213,8 @@ class ModelScheduler(BaseScheduler):
                 transcript = whole.prefix(context.count + 1 if context.count else len(whole))
                 request = PacedRequest(context, transcript, Hint(), k, done_k, now, context.used_s)
                 request.sent = self._engine.send(done_k, done_k, False, now)
+                if len(self._slicing) == LANE_SLICES:
+                    request.behind = list(self._slicing)[1]
                 self._refreshes_left -= 1
                 self._warm(request, done_k, 0)
         if not cache.orders:
@@ -228,6 +230,8 @@ class ModelScheduler(BaseScheduler):
         helped = result.status is OK and self._sliced(piece, result.timing, now)
         if (job := self._slicing.pop(piece, None)) is None:
             self._refreshes_left += 1
+            if piece.behind:
+                self._pacer.refreshed(piece.behind in self._slicing, now)
             return
         request: PacedRequest = job.notes
         request.slices -= 1

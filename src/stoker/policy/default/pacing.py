@@ -41,9 +41,12 @@ STORE_SLICES = 2
 LANE_SLICES = 3
 """So many slices wait in a lane's queue, behind all steps. With one, the lane would stand idle for
 each one's way there and back, and could fall behind at half its speed."""
-LANE_SLICE_S, LANE_LAST = 0.12, 3.5
-"""A slice's length on a lane, and how many slices' worth goes with the step itself. Less would make
-that step late, and more the ones behind it."""
+PASSING_MIN, PASSING_TRIES, IN_ORDER_S = 0.35, 20, 900.0
+"""If fewer of so many refreshes pass slices, the engine ignores priorities. It then gets one slice
+at a time for so long, since refreshes that wait behind three come too late."""
+LANE_SLICE_S, LANE_LAST, LANE_LAST_SHARE = 0.12, 3.5, 0.4
+"""A slice's length on a lane, and how many slices' worth goes with the step itself: up to twice as
+many, to be that share of its prompt. Less would make it late, and more the steps behind it."""
 _UNSENT = Sent(0.0)
 
 
@@ -74,6 +77,8 @@ class PacedRequest:
     """How many slices long the next one is."""
     sent: Sent = _UNSENT
     """Its last slice, or the step itself."""
+    behind: "PacedRequest | None" = None
+    """For a refresh: a slice that was waiting in the engine when it was sent."""
     goes_last: bool = False
     """It is a slice on a lane, which all steps pass."""
     slices: int = 0
@@ -95,11 +100,19 @@ class Pacer:
         """Those that the engine is working on for young turns: the turn's floor at the engine's
         step 0, what it gains with each step, and when the turn began."""
         self._frailest, self._found_s = (inf, inf), -inf
+        self._tries, self._passes, self._in_order_s = 0, 0, -inf
 
-    @property
-    def window(self) -> int:
+    def window(self, now: float) -> int:
         """How many slices may be in the engine at once."""
-        return LANE_SLICES if self._engine.fit.costs.is_lane else 1
+        return LANE_SLICES if self._engine.fit.costs.is_lane and now > self._in_order_s else 1
+
+    def refreshed(self, passed: bool, now: float) -> None:
+        """One that was sent behind a lane's slices has ended, and may have `passed` them."""
+        self._tries, self._passes = self._tries + 1, self._passes + passed
+        if self._tries == PASSING_TRIES:
+            if self._passes < PASSING_MIN * PASSING_TRIES:
+                self._in_order_s = now + IN_ORDER_S
+            self._tries = self._passes = 0
 
     def due_s(self, hint: Hint, token_s: float, now: float) -> float:
         """A wait of twice the shortest replies keeps a step within three times its service time.
@@ -131,8 +144,11 @@ class Pacer:
         """The length of its next slice. 0: the rest is too short to be worth slicing."""
         if not request.may_slice:
             return 0.0
-        costs, slice_s, last = self._engine.fit.costs, LANE_SLICE_S, LANE_LAST
-        if not costs.is_lane:
+        costs, slice_s = self._engine.fit.costs, LANE_SLICE_S
+        if costs.is_lane:
+            share = LANE_LAST_SHARE * costs.prefill(0.0, request.k) / slice_s
+            last = min(max(share, LANE_LAST), 2 * LANE_LAST)
+        else:
             slice_s, last = max(SLICE_REQUESTS * costs.request(request.done_k), SLICE_MIN_S), 1.5
             slice_s *= STORE_SLICES if self.plan.shared else 1
         slice_s *= max(request.stride, self._engine.haste)
