@@ -55,7 +55,29 @@ With those fixed, the gate still held turns from 80% of the lanes. It now waits 
 
 **Spreading the wait is what lowers the p99, and a plain queue does that best.** Pauses keep short steps near the promise, but much of that is bookkeeping, as the third figure shows. `launch-day` keeps its promise only through them: it admits young agents whose contexts then grow to 1.8 times the caches. A low threshold leaves lanes idle, and took `production` on seed 11 to 1.25, against 1.16. So it is 1.8 s, and 0.9 s while sessions are turned away anyway.
 
-RESULTS
+## Two late finds
+
+- **An engine that ignores priorities thrashed.** Refreshes waited behind three slices and came too late: a p99 of 2.25 with lanes 94% busy, where the earlier policy had 1.95. A controller now watches whether refreshes pass its slices. Over 80% do where priorities count, and 18% elsewhere, and it then sends one slice at a time. That gives 1.50, against 1.39 with one slice from the start.
+- **`launch-day` had short steps of 2.94 to 3.0 on four fresh seeds,** after 2.8 on those that I had tuned on. Earlier pauses and readier moves changed nothing. Its misses are long, so they were late by their own slices. With 40% of a long prompt going with the step, three seeds gave 2.7 to 2.8.
+
+## Results
+
+[The benchmarks](../docs/policy-benchmarks.md#with-full-caches) have the command. The earlier policy ran in the same rig, with salts and trips, and **now fails there as it did on real machines.** A cell is p99 / short steps / steps a second.
+
+| Seed | Before | Now |
+|---|---|---|
+| 42 | 1.58 / 9.0 / 109 | 1.049 / 2.8 / 112 |
+| 41 | 1.69 / 7.0 / 111 | 1.048 / 2.8 / 114 |
+| 45 | 1.78 / 35 / 111 | 1.057 / 3.2 / 116 |
+| 44 | 1.87 / 41 / 116 | 1.09 / 3.8 / 127 |
+| 43 | 3.96 / 69 / 107 | 1.23 / 4.7 / 125 |
+| 41, with 47,000 sessions | 4.61 / 43 / 112 | 1.67 / 5.0 / 128 |
+
+The whole fleet's load is about 117 steps a second at this scale, and varies far less. On 20 servers and 8 hosts, at a load like 124, a commit before the last two changes gave 1.068 and 3.6.
+
+Each by itself, just before the last two changes: on seed 43, one slice at a time gave 1.33 for 1.21. On the lighter seed 41 that changed nothing, and nor did the rule for the edge of eviction, or pauses. There the toll on second copies took lanes from 65% to 60%, with the same p99.
+
+On real processes, with 4 servers at three times real speed and before the salts were counted, lanes were 80% busy. Nobody was refused, the longest stall was 7 s, and short steps took 3.1x. That run was too short for a slowdown.
 
 ## What gained little or nothing
 
@@ -71,6 +93,6 @@ There are 0.35 to 0.45 warmings a step. Three in four are refreshes, and they re
 
 ## What stands in the way
 
-**Short steps stay above 3x.** Of the model steps at 40,000 sessions, these are late: 0.45% that are warm and wait behind the last piece of a miss, 0.5% that are misses, and 0.35% that are siblings' first steps. A last piece from 0.26 to 0.48 s only trades the first for the second. Computing a context again before its tool's result is delivered would remove the second, but no user would wait less, so I did not build it. Admission does not tighten for these steps, since it counts slices as service.
+**Short steps pass 3x once lanes are about two thirds busy.** Of the model steps at 40,000 sessions, these are late: 0.45% that are warm and wait behind the last piece of a miss, 0.5% that are misses, and 0.35% that are siblings' first steps. A last piece from 0.26 to 0.48 s only trades the first for the second. Computing a context again before its tool's result is delivered would remove the second, but no user would wait less, so I did not build it. Admission does not tighten for these steps, since it counts slices as service.
 
 The cure is fewer misses: engines that take ranks, a host tier, or a system prompt that tenants may share.

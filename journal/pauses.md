@@ -10,6 +10,8 @@ While a pool with [prices](prices.md) is at its limit, the result of a tool call
 
 `policy/default/pauses.py` chooses, and `host/core/pauses.py` keeps the result. A paused agent leaves the count of running agents, so the existing limit regulates pauses too. The earlier holds stay as the safety valve: they act when the pool is 30% over its limit, or when the contexts at work would no longer fit in the store.
 
+Pools whose prefill has lanes of its own pause too, by [their lanes' backlog](full-caches.md#the-gate).
+
 ## Where the result waits
 
 | Option | |
