@@ -336,3 +336,15 @@ async def gossip(waits: bool = False) -> list[str]:
     if waits:
         await echo()
     return sorted(set(HEARD))
+
+
+@app.agent
+async def extended(chat: stoker.Chat) -> stoker.Chat:
+    return chat
+
+
+@app.agent
+async def relay(rounds: int) -> None:
+    chat = app.model("m").chat("system")
+    for _ in range(rounds):
+        chat = await extended(chat)

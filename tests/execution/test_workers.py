@@ -17,6 +17,7 @@ import pytest
 
 from stoker.errors import BadRequest, StokerError
 from stoker.host.execution import budget, crew, incidents, pool
+from stoker.host.execution.changes import StateReplica
 from stoker.host.execution.forker import WorkerSpec
 from stoker.host.execution.interface import AgentParked, AgentTask, StartAgent
 from stoker.host.execution.wire import WorkerKind
@@ -306,6 +307,24 @@ async def test_a_host_makes_copies_and_passed_chats_from_what_it_has(core, keeps
             expected = await fork_twice(plain, seed)
         assert await fork_twice(core, seed, seed % 3 * 5) == expected, seed
     assert ("forker" in core.executor.pool.chat_readers) == keeps_text
+
+
+async def test_a_chat_that_children_return_is_sent_to_the_host_once(core, monkeypatch):
+    sent, calls, change_chat = [], [], StateReplica.change_chat
+
+    def counting(replica, change, entry):
+        sent.extend(change.messages)
+        return change_chat(replica, change, entry)
+
+    monkeypatch.setattr(StateReplica, "change_chat", counting)
+    core.then = lambda event: calls.extend(event.calls)
+    task = core.start("relay", rounds=50)
+    while (await core.settled(task)).ended is None:
+        (chat,) = calls[-1].chats
+        assert len(chat.state.transcript) == len(calls)
+        added = {"messages": ['{"role":"user","content":"a"}'], "continues": (chat.key, len(calls))}
+        core.answer(task, calls[-1], {"pool": "m", "limits": [0, None], "options": {}} | added)
+    assert len(calls) == 50 and len(sent) <= 3 * 50
 
 
 async def test_an_agent_whose_replay_is_slow_is_named(core):

@@ -171,12 +171,14 @@ class ChatLog:
             self.marks = other.marks[: count + 1]
             self.named = {at: each for at, each in other.named.items() if at < count}
 
-    def note_fork(self, copy: ChatState, run: WorkflowRun) -> None:
-        """`copy` has just been given its first messages. The host need not be sent those again."""
+    def note_fork(self, copy: ChatState, run: WorkflowRun, is_a_source: bool = False) -> None:
+        """`copy` has just been given its first messages. The host need not be sent those again.
+        If it `is_a_source` of later copies, the host is sent the rest of them now."""
         count = len(copy.transcript)
         base = min(self.shared.home_count, self.state.home_count, count)
         is_behind = base < count and self.state is self.shared
-        run.note_fork(copy, self.shared.number, base, self.shared if is_behind else None)
+        behind = copy if is_a_source else self.shared if is_behind else None
+        run.note_fork(copy, self.shared.number, base, behind)
 
     def keep(self, count: int) -> None:
         self.begin_as(self, count)

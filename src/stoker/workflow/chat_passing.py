@@ -75,7 +75,7 @@ def keep_original(key: str, log: ChatLog, run: WorkflowRun) -> ChatLog:
     if original is None:
         original = run.originals[key] = ChatLog(run.add_chat(Transcript()), log.pairs_calls)
         original.begin_as(log, log.count)
-        log.note_fork(original.state, run)
+        log.note_fork(original.state, run, is_a_source=True)
     return original
 
 
