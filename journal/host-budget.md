@@ -57,6 +57,8 @@ I did not put working sessions out of memory, which would have been the general 
 | Fewer turns run as memory fills, the oldest first | 394 | 0 | 389 | 4 |
 | **Rations** | 802 | 0 | 384 | 14 to 70 |
 
+**On a seed that I had not tuned on, one host was killed all the same,** at 401 MB. Its heirs took only what fitted, no other passed 354 MB, and all 1,240 turns had ended after 356 s. That run shared its cores with four other clusters. I did not trace it. The likely cause is that every running turn may take one more result, and 150 results of 250 KB are more than the 15% that is kept free.
+
 **Counting turns was my first design, and nearly stopped the host.** Memory was full of turns that had finished growing and only needed time. Holding those freed nothing, and one ran at a time. It also released all of them at once when memory dipped. A ration holds a session only when it grows, so the count is free. A host that is not short gives none, and its steps pay one more test.
 
 **Standbys overshot too.** A new copy was counted only while the host was under half full, so a burst of them took a simulated host from 44% to 92% between two reviews.
@@ -93,7 +95,7 @@ Weighing 8,000 sessions held a host for 20 to 34 ms each second. It is now done 
 
 ## What is left
 
-- The results of steps that are already running cannot be held back. The largest host reached 96% in `growth`.
+- The results of steps that are already running cannot be held back. The room that is kept for them is a fixed share, and should follow their number and size.
 - A session that always has another message waiting never rests, and so never gives way. If such sessions fill a host, the others wait for another host.
 - A host that is full of half-grown turns works at a sixth to four fifths of its rate.
 - The status of a session that waits for room is a 503, so a client with a short timeout raises.

@@ -72,6 +72,12 @@ The framework's own row did not change, so it shows the noise. Medians of five w
 
 The misses of children were the machine's. On cores of their own, the same code took 0.16 and 0.20 s at 2 MB with no restart, and 0.22 s at 20 MB with restarts.
 
+## A square law that 2 MB had hidden
+
+A child that returns its chat had never been timed at 20 MB. It took **14.5 s** to wake, where 2 MB took 0.17. The parent keeps a copy of the chat as it was passed, and the result is forked from that. The host was told of the copy only as far as it already had the original, and the copy was gone by the time that it could have been sent the rest. So no fork in the chain ever caught up, and each round sent the whole text three times. The copy is now brought up to date as it is made, and the wake takes 1.27 s.
+
+Copies at 20 MB had not been run either. They took 1.24 s on four cores of their own, and 1.9 s beside four other clusters.
+
 ## Months in ten minutes
 
 `benchmarks/conversations/months.py` ran one conversation with a workspace for 2,000 turns on two hosts, through 20 deploys that changed its calls, a bad deploy with its rollback, and 25 kills. Every reply, file and event was right, in both of two runs. Storage is bounded only by how often hosts sweep. Each turn rewrites a file of up to 2 MB, and the run replaces its hosts before their first sweep, so its blobs reached 308 MB in a run of 18 minutes and 519 MB in one of 10. Three minutes after the second, they were 2.3 MB.

@@ -49,12 +49,12 @@ Storing small sessions on [24 hosts](production-on-machines.md#a-rehearsal-with-
 
 Those are single runs, and workers take a third to a half as much again.
 
-**Nothing in it is dear. A commit that nobody shares is.** A whole life is 3.4 ms on a busy host and 12.6 ms on an idle one, where each of its nine commits has a round to itself. Waking a small session adds 0.5 to 1.5 ms. The one figure of 6.6 ms is from the shortest run, and I did not repeat it. A profile at two at once is flat: commits have a quarter of it, HTTP a fifth, and no function of loading or eviction has 1%.
+**Nothing in it is dear. A commit that nobody shares is.** A whole life is 3.4 ms on a busy host and 12.6 ms on an idle one, where each of its nine commits has a round to itself. Waking a small session adds 0.5 ms on a busy host, and 1.5 to 6.6 ms on an idle one, where its blob's fetch and its replay share no turn of the loop with others. A profile at two at once is flat: commits have a quarter of it, HTTP a fifth, and no function of loading or eviction has 1%.
 
-Those 24 hosts each stored 27 sessions a second, so they shared few commits. Nearly all their requests also went through a second host, under TLS, which this benchmark lacks. I infer that this makes up the rest, and that the rate was set by how many sessions the harness had under way. A host fills its spare time with smaller batches, so 0.8 of a core did not mean that it was near its limit.
+Those 24 hosts each stored 27 sessions a second, so they shared few commits. Nearly all their requests also went through a second host. Three hosts with three sessions at once took 15.3 ms for a life here, and 4.4 ms more for a wake. I infer that TLS, a real network and slower machines make up the rest, and that the rate was set by how many sessions the harness had under way. A host fills its spare time with smaller batches, so 0.8 of a core did not mean that it was near its limit.
 
 A turn with no step has four commits: its message, its event, its restart and its rest. The last two come after the answer. Merging them would save a seventh of an idle host's commits and none of a busy one's, so I left them.
 
 ## What is left
 
-- Until its agent restarts, a host holds a small result twice: in the journal, and as a message of the chat.
+- Until its agent restarts, a host holds a result twice if it is under 768 bytes, or if over 32 come between two model calls. Otherwise twelve chats of 2 MB added 2.6 MB each to their host with restarts, 2.8 MB without, and 2.8 MB in the Agents SDK, whose worker also took 6.6 MB.

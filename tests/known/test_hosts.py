@@ -173,3 +173,23 @@ async def test_a_drain_does_not_begin_the_wait_for_a_lease_again(c):
     await next(it for it in c.hosts.values() if state.shard.number in it.shards).drain()
     await asyncio.sleep(2)
     assert c.counters()["leases_waited_out"]
+
+
+@known("a result is taken whatever the budget says, and nothing tells its size beforehand")
+@simulated(hosts=1, policy="blind")
+async def test_results_that_come_together_do_not_overfill_a_host(c):
+    @c.app.tool
+    async def late() -> str:
+        await asyncio.sleep(5)
+        return "x" * budget.SIZE
+
+    @c.app.agent
+    async def reader() -> None:
+        await late()
+        await asyncio.sleep(20)
+
+    await budget.begin(c)
+    for _ in range(30):
+        await c.user.open("reader")
+    await asyncio.sleep(20)
+    assert c.fullest < 1
