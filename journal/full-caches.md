@@ -77,7 +77,7 @@ The whole fleet's load is about 117 steps a second at this scale, and varies far
 
 Each by itself, just before the last two changes: on seed 43, one slice at a time gave 1.33 for 1.21. On the lighter seed 41 that changed nothing, and nor did the rule for the edge of eviction, or pauses. There the toll on second copies took lanes from 65% to 60%, with the same p99.
 
-On real processes, with 4 servers at three times real speed and before the salts were counted, lanes were 80% busy. Nobody was refused, the longest stall was 7 s, and short steps took 3.1x. That run was too short for a slowdown.
+On real processes, with 4 servers at three times real speed and before the salts were counted, lanes were 80% busy. Nobody was refused, the longest stall was 7 s, and short steps took 3.1x. The final code, at 44,000 sessions with 1,000 salted tenants, had lanes 90% busy with work that needed 40%, no refusals, a longest stall of 17 s and short steps of **4.2x**. Both runs were too short for a slowdown.
 
 ## What gained little or nothing
 
