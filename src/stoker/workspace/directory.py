@@ -175,7 +175,8 @@ class DurableDirectory:
             self._sound = False
             with suppress(TooLarge):
                 await self._offload(self._scan)
-                await self._offload(self._tree.remove_excluded)
+                async with self._bases.bulk_turn:  # It lists every folder.
+                    await self._offload(self._tree.remove_excluded)
                 self._sound = True
         await self.prepare(_root(stack))
 
