@@ -83,6 +83,15 @@ class _Signs:
     heard_s: float = -inf
     probed_s: float = -inf
     """When the last probe began."""
+    probe: asyncio.Task[None] | None = None
+    answered_s: float = -inf
+    is_ready: bool = False
+    """Both are of the last probe that was answered."""
+
+    @property
+    def is_being_probed(self) -> bool:
+        is_recent = _now() - self.probed_s < SILENT_TICKS * TICK_S
+        return is_recent and self.probe is not None and not self.probe.done()
 
 
 _SIGNS = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, _Signs]]()
@@ -107,6 +116,8 @@ class KnownHost:
         self.probe: asyncio.Task[None] | None = None
         self.second_opinion: asyncio.Task[None] | None = None
         self._signs = _Signs()
+        self._taken_in_s = -inf
+        """The time of the last answer to any client's probe that it has seen."""
 
     def share_signs(self) -> "KnownHost":
         if isinstance(self.link, HttpLink):
@@ -144,6 +155,10 @@ class KnownHost:
         self.quiet_ticks += 1
         if self.usable and self.quiet_ticks > 1 and _now() - self._signs.heard_s < TICK_S:
             self._hear()
+        signs = self._signs
+        if not self.usable and signs.answered_s > max(self._taken_in_s, _now() - 2 * TICK_S):
+            self._on_probed(signs.is_ready)
+        self._taken_in_s = signs.answered_s
         self._watch_transfers()
         if not self.ticks % _OVERDUE_TICKS:
             for attempt in self.attempts:
@@ -157,10 +172,10 @@ class KnownHost:
                 if attempt.silent_s >= max(attempt.silence_s, SHUN_TICKS * TICK_S):
                     attempt.cut_at(0)
         due = self.quiet_ticks >= PROBE_TICKS or not self.usable
-        is_needed = not self.usable or _now() - self._signs.probed_s >= TICK_S
+        is_needed = _now() - signs.probed_s >= TICK_S if self.usable else not signs.is_being_probed
         if due and is_needed and (self.probe is None or self.probe.done()):
-            self._signs.probed_s = _now()
-            self.probe = asyncio.create_task(self._probe())
+            signs.probed_s = _now()
+            signs.probe = self.probe = asyncio.create_task(self._probe())
 
     def ask_elsewhere(self, other: "KnownHost") -> None:
         """Leave it sooner if another host answers for one of the sessions that wait here. If this
@@ -208,11 +223,15 @@ class KnownHost:
 
     async def _probe(self) -> None:
         with suppress(StokerError):
-            self.usable = await self.link.probe()
-            self.lost = False
-            self._hear()
+            self._on_probed(await self.link.probe())
+            self._signs.is_ready = self.usable
+            self._signs.answered_s = self._taken_in_s = _now()
             if self.usable:
                 self._signs.heard_s = _now()
+
+    def _on_probed(self, is_ready: bool) -> None:
+        self.usable, self.lost = is_ready, False
+        self._hear()
 
 
 def _now() -> float:
