@@ -122,7 +122,7 @@ def _needed(records: list[Record], history: History) -> list[Record]:
         or r.timing is None
         or (r.state_version and r.lent)
         or (r.holds and r.holds.sets_a_name)
-        or (r.label is not None and f"{r.agent}.{r.index}" in history.last_replies)
+        or (history.last_replies and f"{r.agent}.{r.index}" in history.last_replies)
     ]
 
 
