@@ -47,7 +47,7 @@ An inherited session now reserves its memory before it is fetched, in the same q
 
 I did not put working sessions out of memory, which would have been the general answer. A step whose session is in no table is dropped, so every swap would run calls again.
 
-**Busy sessions kept the others out.** A second tester had 52 sessions take turns back to back after such a loss. The 32 in memory never rested for the 2 s that eviction needs, and the other 20 had no turn in 80 s. Now a message that would begin a turn gives way while any session waits for room, so its session leaves and queues again. A wake also keeps its place when its request times out. All 52 then had turns.
+**Busy sessions kept the others out.** A second tester had 52 sessions take turns back to back after such a loss. The 32 in memory never rested for the 2 s that eviction needs, and the other 20 had no turn in 80 s. Now a message that would begin a turn gives way while any session waits for room, so its session leaves and queues again. A wake also keeps its place when its request times out. All 52 then had turns. That rule first had no bound, and a reader found its hang: a page that polled a timeline kept its session in memory, so the messages that would have ended 19 sessions waited 810 s. Reads no longer keep a session that is giving way, and its message goes on after 6 s in any case.
 
 ### Growth
 

@@ -293,6 +293,8 @@ class SessionState:
     """On their way to the ledger. They are not `unsettled`, since nothing waits for them."""
     was_watched: bool = False
     """It has had a viewer, or been told of one, so its calls are streamed."""
+    gives_way_s: float = inf
+    """Since when a message has waited for it to leave memory. Reads do not keep it there then."""
     clock_origin: float = -inf
     """What its own clock would have shown when the host's monotonic one showed 0."""
     weighed_bytes: int = 0

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import chain, islice, takewhile
+from math import inf
 from typing import Literal
 
 import msgspec
@@ -22,7 +23,7 @@ from stoker.errors import (
     TooLarge,
     Unavailable,
 )
-from stoker.host.budget.budget import NO_MEMORY, REVIEW_S, WAIT_S_MAX
+from stoker.host.budget.budget import REVIEW_S
 from stoker.host.cluster.peers import Peers
 from stoker.host.core import abandoning, events
 from stoker.host.core.backlog import POLL_WAITED_S, REQUEST_WAITED_S
@@ -76,6 +77,8 @@ STATUS_WAIT_S = 1.0
 """How long any other request does. After that the session is shown as working."""
 STUCK_REPLAY_S = 0.4
 DELETE_WAIT_S = 20.0
+GIVE_WAY_S = 6.0
+"""Long enough for a session to rest, and for its shard's next pass."""
 ASK_WAIT_S, ASKED_AGENTS_MAX = 0.5, 100
 ASK_AT_STOP_WAIT_S = 0.02
 """A stop matters more than its timeline."""
@@ -250,15 +253,16 @@ class SessionService:
 
     async def _give_way(self, shard: Shard, session: SessionState) -> None:
         """Others wait for memory. A session that has had a turn in it leaves before its next, and
-        comes back behind them, or a busy one would keep them out for good."""
-        rt, deadline_s = self._rt, self._rt.now() + WAIT_S_MAX
-        while rt.budget.is_awaited and session.turn_began_s and not session.is_gateway:
-            if (tree := session.tree) is None or not tree.receivers or tree.steps or tree.held:
-                return
-            if rt.now() > deadline_s:
-                raise Unavailable(NO_MEMORY)
-            await self._await_news(shard, session.id, REVIEW_S / 4)
-            _require_resident(shard, session)
+        comes back behind them, or a busy one would keep them out for good. One that does not leave
+        soon takes its message all the same, since that may be what frees its memory."""
+        rt, until_s = self._rt, self._rt.now() + GIVE_WAY_S
+        session.gives_way_s = min(session.gives_way_s, rt.now())
+        try:
+            while rt.budget.is_awaited and _must_give_way(session) and rt.now() < until_s:
+                await self._await_news(shard, session.id, REVIEW_S / 4)
+                _require_resident(shard, session)
+        finally:
+            session.gives_way_s = inf
 
     # Finding
 
@@ -640,6 +644,13 @@ class SessionService:
 def _require_owned(shard: Shard) -> None:
     if not shard.owned:
         raise ShardMoved(f"shard {shard.number} has moved")
+
+
+def _must_give_way(session: SessionState) -> bool:
+    """It has had a turn since it came into memory, and a message would begin another."""
+    if (tree := session.tree) is None or session.is_gateway or not session.turn_began_s:
+        return False
+    return bool(tree.receivers) and not (tree.steps or tree.held or (session.turn and tree.sleeps))
 
 
 async def _hurry(shard: Shard, key: str) -> None:

@@ -464,7 +464,8 @@ class ShardManager:
     def _may_leave(self, session: SessionState, now: float) -> bool:
         if not can_rest(session) or session.keeps_time(self._rt.now(), self._rt.wall()):
             return False
-        return session.finishing or now - session.touched_s >= self._rt.budget.rest_s(EVICT_AFTER_S)
+        rested_s = now - min(session.touched_s, session.gives_way_s)
+        return session.finishing or rested_s >= self._rt.budget.rest_s(EVICT_AFTER_S)
 
     def _must_make_room(self, now: float) -> bool:
         """The host is short of memory, and a pass would free some."""
