@@ -77,3 +77,9 @@ names the id of the session or message. Repeat the call with that `id`. `Conflic
 **Waiting.** The client repeats any request that gets a 503, as a send does while its session is still being replayed or its tenant is paused. After `timeout_s`
 it raises `Unavailable` with the host's reason. Once a request has waited for 5 s, in an outage or in line at the door, the logger `stoker.client` also
 warns with that reason, at most once a minute. A first try that a live host is working on is not cut short at `timeout_s`, and any try gets 1.5 s.
+
+## Probes that kept a host down
+
+In the whole `production` on many machines, six hosts that had once been starved stayed 96% busy with two shards each. They spent 84% of that in handshakes, for about 210 connections a second each, all of which were reset before any request. The clients of one loop shared their probes of a usable host, but each probed an unusable one by itself, and gave up after 1.5 s. With 9,000 clients, the queue of handshakes was always longer than that. This cause is from reading the code.
+
+Now one probe of a URL is under way for each event loop, and the other clients take its answer at their next tick. In a test with 200 clients, 15 s of silence costs at most 22 probes. It has not run on many machines. Clients in separate processes still probe separately, with no back-off.
