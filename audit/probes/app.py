@@ -46,7 +46,9 @@ def planned_files(number):
 
 def _files_in(top):
     found = {}
-    for path in top.glob("[0-9]*/*"):
+    for path in top.glob("*/*"):
+        if path.parent.name == "deep":  # It holds folders, which `_stamps_in` covers.
+            continue
         content = os.readlink(path) if path.is_symlink() else zlib.crc32(path.read_bytes())
         found[str(path.relative_to(top))] = content
     return found
