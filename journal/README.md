@@ -11,6 +11,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Where the time goes on the production path](where-the-time-goes.md)
 - [The whole `production`, and the log in frames, on many machines](production-on-machines.md)
 - [One cell of real size, on many machines](real-size-on-machines.md)
+- [The whole `production` with full caches, on many machines](full-caches-on-machines.md)
 - [The benchmark: figures that cannot flatter the runtime](benchmark.md)
 - [A benchmark of the path that users take](production-benchmark.md)
 - [The roofline of each scenario](roofline.md)

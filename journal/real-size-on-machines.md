@@ -139,3 +139,5 @@ The load generators grew from 39 to 80 GB in 35 minutes, most of it during fault
 1. **A host's thread is four fifths busy at 95 steps a second.** Every fault then pushes some host over, and one such host is the cell's p99. More hosts do not help much, since a host with almost no shards still took half a core.
 2. **The wrong replies,** and the tests that waited for three minutes.
 3. **These VMs are too small for a member.** It needs 64 GB of disk for a run of an hour.
+
+[The next run](full-caches-on-machines.md) has the whole `production` on later code, and what a run of ten cells needs.
