@@ -75,3 +75,15 @@ I did not measure these apart. The runs that were meant to were spoilt by other 
 - **A frame and its tip are two trips,** so on cores that are short they lose to keys: 28 and 102 ms against 19 and 59, in one run on four cores.
 
 So the target needs a cheaper step or more hosts, and no change to the log can meet it.
+
+## With standbys held to spare CPU
+
+These are three more pairs in turn, by the command above but with the log in keys. `3c06fdbc` makes no standing copies above 60% load. All six runs were valid, with no violations. Other tenants took CPU from both runs of the third pair, and more from the baseline's, so that pair shows no gain.
+
+| Seed | Baseline: overhead p50, p99, ms | `3c06fdbc` | Short steps: baseline, new | Cores of the hosts | Their memory, GB |
+|---|---|---|---|---|---|
+| 9311 | 41, 166 | 52, 162 | 2.02, 2.15 | 4.3, 5.2 | 4.9, 6.8 |
+| 9312 | 26, 63 | 29, 128 | 1.80, 1.81 | 4.5, 6.2 | 5.0, 7.7 |
+| 9313 | 97, 299 | 92, 218 | 2.98, 2.61 | 5.2, 6.3 | 5.6, 7.7 |
+
+Most of the doubled median is gone, but **`peak` is still worse than the baseline.** Its hosts take 20 to 40% more CPU and 39 to 53% more memory, and on one quiet seed its p99 is twice as long. Each run also took 23 to 28 s longer from start to end, which I did not trace.
