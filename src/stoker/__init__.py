@@ -58,7 +58,7 @@ if TYPE_CHECKING:
     from stoker.workspace.confinement import Confinement
     from stoker.workspace.ready import Output, Workspace
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Checkpoint",
