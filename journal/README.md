@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem and how it showed, the options with their numbers, what was chosen, and what failed. An entry describes the code of its own day, so its names and figures may be out of date. [The manual](../README.md#documentation) describes the product as it is now, and [experiments/](../experiments) keeps the designs that lost.
+Each entry records one design decision: the problem and how it showed, the options with their numbers, what was chosen, and what failed. An entry describes the code of its own day, so its names and figures may be out of date. [The manual](../docs/README.md) describes the product as it is now, and [experiments/](../experiments) keeps the designs that lost.
 
 To learn why Stoker is as it is, read [the main job](main-job.md), [the host](host.md), [the ledger](ledger.md), [replay](replay.md) and [the policy](policy-two-levels.md) first. [bugs/](bugs) has an entry for each single bug, named after its symptom.
 

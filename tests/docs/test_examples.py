@@ -1,14 +1,15 @@
 """Runs the Python in the README and the docs.
 
-A page's `python` blocks are one file, in order. Its `test_` functions are run by pytest. If it
-connects to port 7420, it gets `stoker dev` serving its own app, or else the example app. A fragment
-that cannot run is fenced as `py`, and only has to parse. Variables that a page exports with
-that port are set too.
+A page's `python` blocks are one file, in order. Its `test_` functions are run by pytest, and so is
+the file of the same name in `checks/`, which imports it as `page`. If it connects to port 7420, it
+gets `stoker dev` serving its own app, or else the example app. A fragment that cannot run is fenced
+as `py`, and only has to parse. Variables that a page exports with that port are set too.
 """
 
 import ast
 import os
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -23,7 +24,8 @@ from tests.needs import require_bubblewrap
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE = ROOT / "examples/quillhaven.py"
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+CHECKS = Path(__file__).parent / "checks"
+PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/*.md"))]
 
 
 def blocks(page, language):
@@ -75,8 +77,11 @@ def test_a_page_s_examples_run(page, tmp_path, monkeypatch):
                 app.write_text("\n\n".join(parts))
             serve(stack, app, tmp_path, port)
         python(tmp_path, script)
-        if "def test_" in source:
-            python(tmp_path, "-m", "pytest", script)
+        tests = [script] if "def test_" in source else []
+        if (checks := CHECKS / f"{page.stem}.py").exists():
+            tests.append(shutil.copy(checks, tmp_path / "checks.py"))
+        if tests:
+            python(tmp_path, "-m", "pytest", *tests)
 
 
 def test_the_example_app_serves_two_turns(rehearse):

@@ -34,3 +34,9 @@ def test_every_link_has_its_target(page):
 def test_the_index_names_every_entry_of_the_journal():
     entries = {each.name for each in INDEX.parent.glob("*.md")} - {INDEX.name}
     assert entries - {path for path, _ in links(INDEX)} == set()
+
+
+def test_the_manual_s_index_names_every_page():
+    index = ROOT / "docs/README.md"
+    pages = {each.name for each in index.parent.glob("*.md")} - {index.name}
+    assert pages - {path for path, _ in links(index)} == set()
