@@ -2,7 +2,16 @@
 
 Each entry records one design decision: the problem and how it showed, the options with their numbers, what was chosen, and what failed. An entry describes the code of its own day, so its names and figures may be out of date. [The manual](../docs/README.md) describes the product as it is now, and [experiments/](../experiments) keeps the designs that lost.
 
-To learn why Stoker is as it is, read [the main job](main-job.md), [the host](host.md), [the ledger](ledger.md), [replay](replay.md) and [the policy](policy-two-levels.md) first. [bugs/](bugs) has an entry for each single bug, named after its symptom.
+Stoker was written and tested by AI models. Where an entry says "I", "we", "a tester", "a reader" or "the auditor", it means a model.
+
+| To learn | Read |
+|---|---|
+| Why Stoker is as it is | [The main job](main-job.md), [the host](host.md), [the ledger](ledger.md), [replay](replay.md) and [the policy](policy-two-levels.md) |
+| What limits it at full size | [Where the time goes](where-the-time-goes.md), [one cell of real size](real-size-on-machines.md) and [ten cells](ten-cells.md) |
+| What makes a long-lived assistant cheap | [A restart at each turn](restart-at-each-turn.md), [checkpoints](checkpoints.md), [live text](live-text.md), [standbys](standbys.md) and [prices](prices.md) |
+| How one bug was found and fixed | [bugs/](bugs), whose entries are named after their symptoms |
+
+Older entries use some words that the manual no longer does. The **door** is admission control, and the **gate** is the limit on running agents. To **fold** a log is to compact it, and a **beat** is a heartbeat or a commit tick.
 
 ## The main job and its measurement
 
@@ -101,7 +110,6 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Polls in a takeover](polls-in-a-takeover.md)
 - [Every fault under the whole of `peak`](faults-at-peak.md)
 - [Handing over a large shard](handover.md)
-- [A worker for each tenant's agents](agents-apart.md)
 - [Draining at a signal](draining-at-a-signal.md)
 - [Replaying before a handover](replaying-early.md)
 - [Noticing a host that has ended](refused-hosts.md)
@@ -139,12 +147,6 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Blobs on the members' own disks](blob-store.md)
 - [A blob server that keeps up, and a member that catches up](blob-groups.md)
 - [Rewriting a session at rest](sessions-at-rest.md)
-- [Sharing a layer's bytes through links](blob-links.md)
-- [Checkpoints, forks and rewinds](checkpoints.md)
-- [Checkpoints that sessions share](shared-checkpoints.md)
-- [A session's files from outside](files-from-outside.md)
-- [Fast forks](fast-forks.md)
-- [Files by reference](files-by-reference.md)
 - [History and large values in blobs](history-in-blobs.md)
 - [Thousands of blob reads at once](blob-crowds.md)
 - [Large values beside short turns](large-values.md)
@@ -160,6 +162,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [A bug parks a conversation](a-bug-parks.md)
 - [Agents run in workers](agents-in-workers.md)
 - [Agents: fair slices of the loop, and workers for the heavy ones](agent-workers.md)
+- [A worker for each tenant's agents](agents-apart.md)
 - [Cancellation as in asyncio](cancellation-like-asyncio.md)
 - [One open receive](one-open-receive.md)
 - [A step records what it decides](recorded-decisions.md)
@@ -172,7 +175,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [What is left in `workflow/`](size-of-workflow.md)
 - [An outcome that counts without its agent waits until that agent has caught up](cancel-races.md)
 
-## Tools, objects and workspaces
+## Tools and objects
 
 - [An object's state is `self`](state-is-self.md)
 - [A new process for each call of a plain class](a-process-for-each-call.md)
@@ -188,23 +191,31 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Children share an object, and the ledger says whose turn it is](lending-objects.md)
 - [Keeping an object warm, and keeping what a failed call did](warm-objects.md)
 - [A failure commits with its work](a-failure-and-its-work.md)
+
+## Workspaces and files
+
+- [Checkpoints, forks and rewinds](checkpoints.md)
+- [Checkpoints that sessions share](shared-checkpoints.md)
+- [Fast forks](fast-forks.md)
+- [Sharing a layer's bytes through links](blob-links.md)
+- [A session's files from outside](files-from-outside.md)
+- [Files by reference](files-by-reference.md)
 - [Durable directories](durable-directories.md)
 - [A workspace's hosts and its image](a-workspaces-hosts.md)
 - [One bubblewrap for each workspace, with a small first process inside](one-jail-for-each-workspace.md)
+
+## Live text
+
+- [Live text that is cheap, and that a user can trust](live-text.md)
+- [Making a watched token cheap](cheap-tokens.md)
+- [A shorter way for live text, and what many processes cost](short-path-of-text.md)
+- [Committing a stream only with evidence](stream-evidence.md)
 
 ## Model servers
 
 - [Talking to engines](engines.md)
 - [Running SGLang and vLLM without a GPU](real-engines.md)
 - [Committing only whole replies](whole-replies.md)
-- [Committing a stream only with evidence](stream-evidence.md)
-- [Live text that is cheap, and that a user can trust](live-text.md)
-- [Tokens for a product's users](user-tokens.md)
-- [Nodes that join with a name and an address](joining-nodes.md)
-- [The slots that a pool wants](slots-wanted.md)
-- [What tenants hold, added up over many hosts](sums-of-many-hosts.md)
-- [Making a watched token cheap](cheap-tokens.md)
-- [A shorter way for live text, and what many processes cost](short-path-of-text.md)
 - [Long chats on model nodes](long-chats-on-model-nodes.md)
 - [A server must serve its pool's model](the-pool-s-model.md)
 - [Servers that do not say what they are](unknown-servers.md)
@@ -229,6 +240,11 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 ## Tenants, deploys and operating
 
 - [Groups and labels](groups.md)
+- [Tokens for a product's users](user-tokens.md)
+- [Checking a token where it is used](tokens-at-use.md)
+- [Nodes that join with a name and an address](joining-nodes.md)
+- [The slots that a pool wants](slots-wanted.md)
+- [What tenants hold, added up over many hosts](sums-of-many-hosts.md)
 - [Counting usage exactly once, and tenants with no restart](usage.md)
 - [Sharing a host between tenants' requests](noisy-clients.md)
 - [Where the promise beside a noisy tenant stands](noisy-neighbours.md)
@@ -262,7 +278,9 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [State outside an object's attributes](state-outside-objects.md)
 - [Snapshots as one graph](one-graph.md)
 
-## Open bugs, and what was tried on them
+## Hard bugs, and what was tried on them
+
+Some of these have since been fixed. [The known issues](../docs/known-issues.md) lists those that are open.
 
 - [Tenants shared the cache of a vLLM whose name a proxy hid](open-a-proxy-hides-a-vllm-from-salts.md)
 - [Open bugs in clean-up](open-clean-up.md)
@@ -276,7 +294,6 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Which of a library's private state can be refused](private-state-of-libraries.md)
 - [Open bugs of tools and deploys](open-sandboxes.md)
 - [Open: scheduling](open-scheduling.md)
-- [Checking a token where it is used](tokens-at-use.md)
 - [Open bugs with sessions](open-sessions.md)
 - [The audit can miss a removed lease](open-the-audit-can-miss-a-removed-lease.md)
 - [Open bugs in values](open-values.md)

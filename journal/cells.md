@@ -2,7 +2,7 @@
 
 ## The problem
 
-In 0.4.0 every host talked to every instance node and beat through every ledger, and every sandbox renewed its lease in every ledger. An idle host spent 0.06 to 0.2% of a core on each node. Ten times the brief can be 6,500 nodes, which would be 4 to 13 cores on each host's one event loop. Serving several ledgers also needed special cases: a host's `home` ledger, a lease that covered some ledgers (`Renewals`), and a report of the ones that it missed. No node could start while any ledger was down.
+In 0.4.0 every host talked to every instance node and beat through every ledger, and every sandbox renewed its lease in every ledger. An idle host spent 0.06 to 0.2% of a core on each node. Ten times the size of `peak` can be 6,500 nodes, which would be 4 to 13 cores on each host's one event loop. Serving several ledgers also needed special cases: a host's `home` ledger, a lease that covered some ledgers (`Renewals`), and a report of the ones that it missed. No node could start while any ledger was down.
 
 A cell is now the old cluster with one ledger, and those cases are deleted. Giving each host only a subset of the instances was the alternative. I did not build it, since beats, heads, leases and the global controller would still grow with the fleet.
 
@@ -64,7 +64,7 @@ The last three rows are with clients that ask the owner. In that run of 16 cells
 
 Those are measured on generated files. Besides, a host behind a load balancer has a connection to each other cell, and a listing, a usage report or a budget's check asks every cell.
 
-## A hundred times the brief
+## A hundred times `peak`
 
 That is 4 million sessions, 65,000 instances and 580,000 steps a second, in 100 cells. A step's path is unchanged. On paper, these give way, the worst first.
 
