@@ -11,7 +11,8 @@ from stoker.protocol.signals import Load, PoolPlan
 HORIZON_TOKENS = 1400
 """A chat's time on a server is reckoned over a few replies."""
 TOLL = 10
-"""Prefill that is done twice delays about so many other requests."""
+"""On a full server, prefill that is done twice delays about so many other requests. With 5, a
+tenant's chats spread over more servers than they need."""
 BACKLOG_WEIGHT = 3
 """Slices go only between the others' steps, so a backlog takes several times its length."""
 GAIN_S, GAIN_SHARE = 0.5, 0.15

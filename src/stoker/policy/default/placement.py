@@ -11,7 +11,7 @@ from math import exp, inf
 
 from xxhash import xxh3_64_intdigest
 
-from stoker.policy.default.moves import lane_toll
+from stoker.policy.default.moves import HORIZON_TOKENS, TOLL, lane_toll
 from stoker.policy.default.options import Options
 from stoker.policy.default.prices import Need, Quote, load_time_s, miss_toll, need_of, sharing
 from stoker.policy.default.readers import Readers
@@ -25,11 +25,6 @@ from stoker.protocol.transcript import Transcript
 
 SAMPLE, HOLDERS_MAX, PREFIXES_MAX = 16, 16, 32_768
 """These keep a decision's cost and a host's memory the same on any fleet."""
-HORIZON_TOKENS = 1400
-"""A chat's time on a server is reckoned over a few replies."""
-TOLL = 10
-"""On a full server, prefill that is done twice delays about so many other requests. With 5, a
-tenant's chats spread over more servers than they need."""
 COPY_MAX_S = 0.25
 """Where prefill has a lane of its own, a crowd costs little, so even a short prefix is worth
 sharing. For long ones this extra toll would pile a large tenant onto full servers."""
