@@ -1,4 +1,4 @@
-"""Plays the runs behind the tables of prices, side by side, and prints a line for each.
+"""Plays the runs of docs/policy-benchmarks.md, side by side, and prints a line for each.
 
     python benchmarks/prices.py --trace FILE --seed 1 --seed 2 gpu-peak gpu-peak,peer gpu-peak,sim
 
@@ -8,6 +8,8 @@ A run is a scenario, or the seed of a drawn one, and any of these words after co
     peer, sticky  the `kv-router` with the options that suited it best, or `sticky`
     apart, disks  no shared store, or one with disks behind it
     twice         twice the sessions, which open idle
+    cap=F         in a drawn scenario, at most F times the roofline's working turns work at once
+    kind=NAME     the slowdowns and short steps of that kind of session alone
     KEY=VALUE     a policy option, `scale`, or with a dot in KEY any key of the scenario
 """
 
@@ -20,7 +22,10 @@ import tempfile
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from math import ceil
 from pathlib import Path
+
+from stoker.bench.draws.drawing import draw
 
 SCENARIOS = Path(__file__).parent.parent / "scenarios"
 PEER_ON_THE_TRACE = [
@@ -47,7 +52,11 @@ def arguments(run: str, seed: int, trace: str) -> list[str]:
         sets += [f"load.sessions={2 * scenario['load']['sessions']}"] * ("twice" in words)
     flags += ["--policy", "kv-router"] * ("peer" in words)
     flags += ["--policy", "sticky"] * ("sticky" in words)
-    for key, value in dict(each.split("=", 1) for each in sets + words if "=" in each).items():
+    values = dict(each.split("=", 1) for each in sets + words if "=" in each)
+    values.pop("kind", None)
+    if cap := values.pop("cap", None):
+        flags += ["--cap", str(ceil(float(cap) * draw(int(name)).roofline.working_turns))]
+    for key, value in values.items():
         prefix = "" if "." in key else "cluster.policy_options."
         flags += ["--scale", value] if key == "scale" else ["--set", f"{prefix}{key}={value}"]
     return flags
@@ -67,7 +76,9 @@ def play(run: str, seed: int, trace: str, ends_s: float) -> str:
         except FileNotFoundError:
             return done.stderr.decode()[-100:].strip()
     slowdown, short = report["slowdown"], report["short_steps"]
-    figures = slowdown["p99"], slowdown["p50"], short["p99"], short["p99_with_pauses"]
+    if kind := run.partition(",kind=")[2].partition(",")[0]:
+        slowdown, short = slowdown["by_kind"][kind], short["by_kind"][kind]
+    figures = slowdown["p99"], slowdown["p50"], short["p99"], short.get("p99_with_pauses")
     counts = report["longest_stall_s"], report["turns_per_hour"]
     faults = report["invalid"] + [name for name, count in report["violations"].items() if count]
     lanes = report["resources"].get("prefill", {}).get("used")
