@@ -10,7 +10,7 @@ A run is a scenario, or the seed of a drawn one, and any of these words after co
     twice         twice the sessions, which open idle
     cap=F         in a drawn scenario, at most F times the roofline's working turns work at once
     kind=NAME     the slowdowns and short steps of that kind of session alone
-    KEY=VALUE     a policy option, `scale`, or with a dot in KEY any key of the scenario
+    KEY=VALUE     a policy option, `scale`, `seed`, or with a dot in KEY any key of the scenario
 """
 
 import argparse
@@ -35,13 +35,17 @@ PEER_ON_THE_TRACE = [
 MODES = {"sim": ["--sim"], "real": ["--speed", "3"]}
 
 
+def value_in(run: str, key: str) -> str:
+    return run.partition(f",{key}=")[2].partition(",")[0]
+
+
 def arguments(run: str, seed: int, trace: str) -> list[str]:
     name, *words = run.split(",")
     flags, sets = next((MODES[word] for word in words if word in MODES), ["--rig"]), []
     if name.isdecimal():
         flags = [*flags, "--draw", name]
     else:
-        flags = [name, *flags, "--seed", str(seed)]
+        flags = [name, *flags, "--seed", value_in(run, "seed") or str(seed)]
         scenario = tomllib.loads((SCENARIOS / f"{name}.toml").read_text())
         sets += ["scale=0.04", "run.drain_s=600"]
         if "trace" in scenario["load"]:
@@ -53,10 +57,11 @@ def arguments(run: str, seed: int, trace: str) -> list[str]:
     flags += ["--policy", "kv-router"] * ("peer" in words)
     flags += ["--policy", "sticky"] * ("sticky" in words)
     values = dict(each.split("=", 1) for each in sets + words if "=" in each)
-    values.pop("kind", None)
-    if cap := values.pop("cap", None):
+    if cap := value_in(run, "cap"):
         flags += ["--cap", str(ceil(float(cap) * draw(int(name)).roofline.working_turns))]
     for key, value in values.items():
+        if key in ("cap", "kind", "seed"):
+            continue
         prefix = "" if "." in key else "cluster.policy_options."
         flags += ["--scale", value] if key == "scale" else ["--set", f"{prefix}{key}={value}"]
     return flags
@@ -76,7 +81,7 @@ def play(run: str, seed: int, trace: str, ends_s: float) -> str:
         except FileNotFoundError:
             return done.stderr.decode()[-100:].strip()
     slowdown, short = report["slowdown"], report["short_steps"]
-    if kind := run.partition(",kind=")[2].partition(",")[0]:
+    if kind := value_in(run, "kind"):
         slowdown, short = slowdown["by_kind"][kind], short["by_kind"][kind]
     figures = slowdown["p99"], slowdown["p50"], short["p99"], short.get("p99_with_pauses")
     counts = report["longest_stall_s"], report["turns_per_hour"]

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 import stoker
 from stoker import sim
 from stoker.bench.harness import run_job
