@@ -32,8 +32,6 @@ Their tests are in `tests/known`: `test_engines.py`, `test_open_servers.py`, `te
 
 **A made-up reply passes admission control.** A gateway request is never refused once its chat has had a reply. A client that got one real reply can begin every later chat with it, and each of those has then truly had a reply. So no check of replies, signed or remembered, closes this while that promise stands. The client gains no more than its tenant's share. Test: `test_a_made_up_reply_does_not_pass_admission_control`.
 
-**A Pydantic AI hook cannot change a value that holds a private lock or lambda.** [Nothing more was built](bugs/a-private-lock-failed-a-pydantic-ai-run.md). Its test is in `test_open_frameworks.py`.
-
 **A keyed conversation can change cell.** A session's id alone decides its cell, and a request with no `X-Session-ID` has a session for its key. Nothing was built. Test: `test_a_conversation_with_a_session_for_each_key_stays_in_one_cell`.
 
 **A second tenant can be accepted beside a server that cannot be shared,** if it is added to the file. The file does not say what a server is, and [asking the servers was undone](bugs/commands-accepted-servers-that-could-not-serve.md). Sessions park and lose nothing. Test: `test_a_second_tenant_in_the_file_is_refused_beside_a_hosted_api`.

@@ -12,6 +12,8 @@
 
 **Cost.** A hook's change inside such a client is not seen.
 
-**What stays open.** A change to another part of that argument stops the run, since a lock or a lambda cannot be sent. Release 0.5.0 ran it, because its hooks saw JSON. Letting the tool make such attributes anew was not built: it could undo what the hook has done to them. `test_a_hook_can_change_a_field_of_a_value_that_has_a_private_lock` is expected to fail.
+**A change to another part of that argument** still stopped the run, since a lock or a lambda cannot be sent. Release 0.5.0 ran it, because its hooks saw JSON. Such a part is now sent as its place in the value that the hook was shown, together with what the model wrote. The sandbox validates that, and puts the part that it finds there into the hook's value. An unchanged argument gets new locks in just that way.
 
-**Test.** `test_a_private_lock_is_no_change_and_hides_none` and the test after it.
+At first this was rejected, because it could undo what the hook had done. It cannot undo a replacement, since only the very object that the validators made is sent so. The real danger was another: a lambda that closes over `self` would read the sandbox's unchanged value. So a part that leads back to the value's data is still refused, and so is a lambda of the hook's own.
+
+**Test.** `test_a_private_lock_is_no_change_and_hides_none` and the tests after it.

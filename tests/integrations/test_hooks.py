@@ -257,7 +257,70 @@ def test_a_private_lock_is_no_change_and_hides_none(rehearse):
     written = {"job": {"steps": [1]}}
     assert hooked(rehearse, start, written, id).requests[1].text == "[1]"
     session = hooked(rehearse, start, written, lambda given: given["job"].steps.append(2))
-    with pytest.raises(stoker.CallFailed, match="a hook changed `job`"):
+    assert session.requests[1].text == "[1, 2]"
+
+
+class Priced(BaseModel):
+    amount: Cents
+    jobs: dict[str, Job] = {}
+    _round = PrivateAttr(default_factory=lambda: lambda cents: cents // 10 * 10)
+    _taxed: object = None
+
+    @model_validator(mode="after")
+    def add_tax(self):
+        rate = len(self.jobs)
+        self._taxed = lambda cents: cents + rate
+        return self
+
+
+def total(it: Priced) -> str:
+    with it.jobs["a"]._lock:
+        return f"{it._taxed(it._round(it.amount))} {[job.steps for job in it.jobs.values()]}"
+
+
+PRICED = {"it": {"amount": 5, "jobs": {"a": {"steps": [1]}, "b": {"steps": [2]}}}}
+
+
+@pytest.mark.parametrize(
+    ("change", "result"),
+    [
+        (setting("it", amount=77), "72 [[1], [2]]"),
+        (lambda given: given["it"].jobs.update(a=given["it"].jobs.pop("b")), "502 [[2]]"),
+        (
+            lambda given: given.update(it=given["it"].model_copy(update={"amount": 9})),
+            "2 [[1], [2]]",
+        ),
+    ],
+)
+def test_a_changed_value_keeps_the_locks_and_lambdas_that_its_class_made(rehearse, change, result):
+    assert hooked(rehearse, total, PRICED, change).requests[1].text == result
+
+
+class Watched(BaseModel):
+    amount: int
+    _read: object = None
+
+    @model_validator(mode="after")
+    def watch(self):
+        self._read = lambda: self.amount
+        return self
+
+
+def read(it: Watched) -> str:
+    return f"{it._read()}"
+
+
+@pytest.mark.parametrize(
+    ("function", "written", "change"),
+    [
+        (total, PRICED, setting("it", _taxed=lambda cents: 0)),
+        (read, {"it": {"amount": 1}}, setting("it", amount=2)),
+    ],
+    ids=["the hook's own lambda", "one that would read the unchanged value"],
+)
+def test_a_lambda_that_the_tool_cannot_make_anew_stops_the_run(rehearse, function, written, change):
+    session = hooked(rehearse, function, written, change)
+    with pytest.raises(stoker.CallFailed, match="a hook changed `it`"):
         _ = session.result
 
 

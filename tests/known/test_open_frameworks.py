@@ -44,14 +44,3 @@ async def test_the_restart_of_a_remote_mcp_server_with_no_session_and_no_stream_
                 server.shutdown()
     await connection.__stoker_close__()
     assert "restarted" in results[1]
-
-
-@known("a lock cannot be sent, and nothing shows that the tool's own would do as well")
-def test_a_hook_can_change_a_field_of_a_value_that_has_a_private_lock(rehearse):
-    from tests.integrations.test_hooks import Job, hooked, setting
-
-    def start(job: Job) -> str:
-        return f"{job.steps}"
-
-    session = hooked(rehearse, start, {"job": {"steps": [1]}}, setting("job", steps=[2]))
-    assert "start" in session.calls

@@ -34,14 +34,13 @@ from stoker.workflow.calls import HAS_FALLBACK, OUTAGES
 from stoker.workflow.chats import Model
 from stoker.workflow.encoding.signatures import _own_copy
 from stoker.workflow.encoding.state_digest import state_digest
-from stoker.workflow.encoding.validated import MARK, Validated
+from stoker.workflow.encoding.validated import MARK, Fixture, Validated, fixtures_of, is_data
 from stoker.workflow.encoding.writing import is_plain
 from stoker.workflow.failures import CallFailed, also
 from stoker.workflow.objects.graph.layouts import space_of
 from stoker.workflow.objects.imported import are_same, parts_of
-from stoker.workflow.objects.kinds import can_be_copied, is_a_value
 from stoker.workflow.replay.run import WorkflowRun, current
-from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
+from stoker.workflow.rules import CARRYING_RULES, EXACT_RULES, current_rules, is_upgraded
 
 __all__ = ["dump_messages", "durable", "model", "tool"]
 
@@ -148,8 +147,9 @@ class _Argument:
     def __init__(self, name: str, written: Any, shown: Any) -> None:
         self.name, self.written, self._size = name, deepcopy(written), len(repr(written))
         self._shown, self._state = shown, state_digest(shown, self._size).whole
+        self.fixtures: list[Fixture] = []
         if self._state is None:
-            self._parts = _parts_within(shown)
+            self._parts, self.fixtures = _parts_within(shown), fixtures_of(shown)
             self._copy = deepcopy(shown, {id(it): it for it in self._parts if _is_unique(it)})
 
     def gives(self, value: Any) -> bool:
@@ -170,8 +170,7 @@ def _parts_within(value: Any) -> list[Any]:
     """The value and all that it leads to, except what is inside classes, locks and clients."""
     parts, seen = [value], set()
     for part in parts:
-        is_data = is_a_value(type(part)) or can_be_copied(type(part), "")
-        if is_data and not isinstance(part, type) and id(part) not in seen:
+        if is_data(part) and id(part) not in seen:
             seen.add(id(part))
             space_of(part)  # Python makes it on first use, which would look like a change.
             parts += parts_of(part)
@@ -219,7 +218,7 @@ class _Arguments:
             arriving = completed(self._offered, kept | changed)
             if all(_is_as_left(arriving[name], value) for name, value in changed.items()):
                 return kept | changed
-        sent = kept | {name + MARK: Validated(value) for name, value in changed.items()}
+        sent = kept | {name + MARK: self._validated(name, it) for name, it in changed.items()}
         try:
             completed(self._offered, sent)
         except BadRequest as error:
@@ -229,6 +228,16 @@ class _Arguments:
                 f"{error}. Make the change in the tool's body"
             ) from None
         return sent
+
+    def _validated(self, name: str, value: Any) -> Validated:
+        """The value may still hold locks and the like from the argument that the hook was shown."""
+        held, best = set(map(id, _parts_within(value))), Validated(value)
+        if current_rules() >= CARRYING_RULES:
+            for argument in reversed(self._unsent.get(current("a tool"), [])):
+                fixtures = [each for each in argument.fixtures if id(each.part) in held]
+                if argument.name == name and len(fixtures) > len(best.fixtures):
+                    best = Validated(value, fixtures, argument.written)
+        return best
 
 
 def _is_as_left(arriving: Any, value: Any) -> bool:

@@ -163,7 +163,7 @@ class Signature:
 
     def _plan_reading(self, rules: int, *keys: str) -> list[_Reading]:
         return [
-            (name + MARK, name, ValidatedCodec(self._function, name), what)
+            (name + MARK, name, ValidatedCodec(self._function, name, codec), what)
             if name + MARK in keys
             else (name, name, codec, what)
             for name, (codec, what) in self._given([key.removesuffix(MARK) for key in keys])
