@@ -1,6 +1,8 @@
 """The clients of one event loop do not bury a struggling host in probes."""
 
 import asyncio
+import gc
+import weakref
 from unittest.mock import Mock
 
 from stoker import sim
@@ -34,3 +36,18 @@ def test_many_clients_probe_a_silent_host_once_at_a_time_and_all_learn_of_its_re
         assert all(host.usable for host in hosts)
 
     sim.run(play())
+
+
+def test_a_loop_that_has_probed_a_host_is_freed_once_it_ends():
+    async def play():
+        (link := Mock(HttpLink)).name = "https://host"
+        link.probe = lambda: asyncio.sleep(0, True)
+        host = KnownHost(link).share_signs()
+        host.usable = False
+        host.tick(SILENT_TICKS)
+        await host.probe
+        return weakref.ref(asyncio.get_running_loop())
+
+    loop = asyncio.run(play())
+    gc.collect()
+    assert loop() is None

@@ -83,7 +83,8 @@ class _Signs:
     heard_s: float = -inf
     probed_s: float = -inf
     """When the last probe began."""
-    probe: asyncio.Task[None] | None = None
+    probe: weakref.ref[asyncio.Task[None]] | None = None
+    """Weak, since a task holds its loop, which would then never leave `_SIGNS`."""
     answered_s: float = -inf
     is_ready: bool = False
     """Both are of the last probe that was answered."""
@@ -91,7 +92,8 @@ class _Signs:
     @property
     def is_being_probed(self) -> bool:
         is_recent = _now() - self.probed_s < SILENT_TICKS * TICK_S
-        return is_recent and self.probe is not None and not self.probe.done()
+        probe = self.probe() if self.probe else None
+        return is_recent and probe is not None and not probe.done()
 
 
 _SIGNS = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, _Signs]]()
@@ -174,8 +176,8 @@ class KnownHost:
         due = self.quiet_ticks >= PROBE_TICKS or not self.usable
         is_needed = _now() - signs.probed_s >= TICK_S if self.usable else not signs.is_being_probed
         if due and is_needed and (self.probe is None or self.probe.done()):
-            signs.probed_s = _now()
-            signs.probe = self.probe = asyncio.create_task(self._probe())
+            self.probe = asyncio.create_task(self._probe())
+            signs.probed_s, signs.probe = _now(), weakref.ref(self.probe)
 
     def ask_elsewhere(self, other: "KnownHost") -> None:
         """Leave it sooner if another host answers for one of the sessions that wait here. If this
