@@ -118,6 +118,8 @@ In all, 1,723 steps that ran only once waited for over a minute. The worst were 
 
 Its log was level 26 s after its start. It then copied the large blobs at a steady 125 MB/s, and the small ones at about 30 MB/s. Meanwhile the two voters held four elections, which cost 80 s of short steps at 17 to 31. After 545 s it had filled the disk that I had given it, with **43.9 GB where the others held 37.7.** The surplus is probably blobs that were deleted during the copy. So whether a member returns beside a million sessions is still open, and it needs a sixth more room than the others.
 
+A test on three real members later showed how that can happen (`tests/known/test_open_blobs.py`). A member deletes only after an empty commit through its own etcd has proved its ledger current, and etcd refuses that call of a learner. So it takes every new blob and no deletion until it votes. A learner's local read could stand in for the proof, but clients cannot vet a learner's history, and a wrong deletion loses data. It was not built.
+
 ### The 46 wrong replies
 
 Each of their model steps started once and finished once. Of the 46, 33 reached their agents in seconds 872 to 892, while the live hosts were being deposed. Seven did so while the ledger stood still, and six at other times of trouble. None came with the silent machine of hosts. The viewers stayed connected for minutes afterwards. I infer that a viewer misses the end of a reply when its shard is taken from an owner that still runs.

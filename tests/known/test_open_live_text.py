@@ -2,11 +2,10 @@
 
 import asyncio
 
-import stoker
 from stoker.host.core import live
-from tests.host.test_deposed import id_on
+from stoker.host.storage import history
 from tests.known.test_sessions import known
-from tests.live.rig import Viewer, app, model, simulated
+from tests.live.rig import Viewer, simulated
 from tests.live.test_viewers import compact, resume_after_a_takeover
 
 
@@ -29,37 +28,9 @@ async def test_a_resumed_viewer_gets_the_replies_of_a_turn_that_was_compacted_at
     assert any(it.future == "0.1.1" for it in pieces)
 
 
-@app.agent
-async def interrupted() -> str:
-    reply = model.ask("w 400")
-    await asyncio.sleep(2)
-    reply.cancel()
-    return (await stoker.partial_reply(reply)).content
-
-
-@app.agent
-async def interrupter() -> None:
-    await stoker.receive(bool)
-    said = await interrupted()
-    await model.ask("x 300")
-    stoker.emit(said)
-
-
-@known("a new owner recovers only the replies that ended well")
+@known("a reply that would need a blob of its own is not kept past its agent's end")
 @simulated(hosts=3)
-async def test_a_resumed_viewer_gets_the_rest_of_a_childs_cancelled_reply(c):
-    session = await c.user.open("interrupter", id=id_on(c, "host-0"))
-    first = Viewer(session)
-    await asyncio.sleep(0.5)
-    await session.send(True)
-    await asyncio.sleep(1)
-    first.task.cancel()
-    await asyncio.sleep(3)
-    c.kill("host-0")
-    await asyncio.sleep(3)
-    texts = dict(first.texts)
-    async for item in c.user.session(session.id).stream(text_after=session.text_cursor):
-        if not isinstance(item, stoker.Provisional):
-            break
-        texts[item.future] = texts.get(item.future, "")[: item.offset] + item.text
-    assert texts["0.1.0"] == item.value
+async def test_a_resumed_viewer_gets_an_ended_agents_long_reply(c, monkeypatch):
+    monkeypatch.setattr(history, "_LAST_REPLY_BYTES_MAX", 100)
+    pieces = await resume_after_a_takeover(c, [[20, 20], [40] * 12], 5, compact)
+    assert any(it.future == "0.1.1" for it in pieces)

@@ -107,7 +107,7 @@ class LiveTexts:
         self._ends = 0
 
     def last_number(self, shard: ShardState) -> int:
-        return shard.epoch << 40 | self._ends
+        return first_number(shard) | self._ends
 
     # From viewers
 
@@ -346,6 +346,11 @@ class LiveTexts:
             if not self.stirred:
                 self._outbox.append(_STIRRED)
             self.stirred[audience] = None
+
+
+def first_number(shard: ShardState) -> int:
+    """It is above those of all the calls that ended at the shard's earlier owners."""
+    return shard.epoch << 40
 
 
 def _future_of(step: StepState) -> str:

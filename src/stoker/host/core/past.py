@@ -7,13 +7,20 @@ from typing import NamedTuple
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Record
 from stoker.protocol.live import ENDED_S
-from stoker.protocol.outcomes import OK, Entry
+from stoker.protocol.outcomes import OK, Entry, OutcomeStatus
 
 
 class PastReply(NamedTuple):
     at: float
     value: bytes
     label: str
+
+
+def is_a_reply(entry: Entry) -> bool:
+    """Whether its value is a model's message, or what viewers saw of one that was cancelled."""
+    if entry.status is OutcomeStatus.CANCELLED:
+        return entry.label is not None and bool(entry.value)
+    return entry.status is OK and bool(entry.finish_reason and entry.value)
 
 
 def replies_since(history: History, at: float) -> dict[str, PastReply]:
@@ -36,5 +43,5 @@ def _replies(entries: Iterable[Entry]) -> dict[str, PastReply]:
     return {
         f"{entry.agent}.{entry.index}": PastReply(entry.at, bytes(entry.value), entry.label or "")
         for entry in entries
-        if entry.status is OK and entry.finish_reason and entry.value
+        if is_a_reply(entry)
     }

@@ -186,7 +186,10 @@ class Proposals:
     ) -> None:
         if not self.refuse_if_full(future, len(value)):
             at = max(self.wall(future.owner.session), not_before)
-            self.conclude(future, _entry(future, status, value, at))
+            entry = _entry(future, status, value, at)
+            if status is OutcomeStatus.CANCELLED and value and future.call.chat:
+                entry.label = future.call.label or future.owner.label
+            self.conclude(future, entry)
 
     def resolve(self, step: StepState, result: Result, withhold: bool = False) -> None:
         state, session, future = self._state, step.session, step.future

@@ -18,8 +18,8 @@ from xxhash import xxh3_64_intdigest
 from stoker.context import NodeContext
 from stoker.errors import Unauthorized, Unavailable
 from stoker.host.core import events
-from stoker.host.core.live import Audience, LiveCall
-from stoker.host.core.past import PastReply, replies_since
+from stoker.host.core.live import Audience, LiveCall, first_number
+from stoker.host.core.past import PastReply, is_a_reply, replies_since
 from stoker.host.core.state import SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
@@ -28,7 +28,6 @@ from stoker.limits import MIB
 from stoker.protocol import requests as rq
 from stoker.protocol.entrances import entrance_of
 from stoker.protocol.live import ENDED_S, START, TICK_S, Position
-from stoker.protocol.outcomes import OK
 
 PUSHED_CHARS_MAX = 16_000
 """More text goes in the poll's reply, for which the viewer's host makes room first."""
@@ -78,7 +77,9 @@ class Follower:
         self.shard.notify(self.id)
 
     def catch_up(self, since: int) -> None:
-        """The viewer has every call that has ended."""
+        """The viewer has every call that has ended, at earlier owners too. One of those may get
+        the shard back while it still has them."""
+        since = max(since, first_number(self.shard.state))
         if session := self.shard.sessions.get(self.id):
             self.through_us = max(self.through_us, _in_us(session.history.updated_at))
         self.since, self.seen = since, f"{since:x}-{self.through_us:x}"
@@ -337,7 +338,7 @@ def _from_journal(
         call.reply, call.label = past.value, past.label or call.label
     for entry in reversed(session.history.journals.get(path, ())):
         if entry.index == int(index):
-            if entry.status is OK and entry.finish_reason:
+            if is_a_reply(entry):
                 call.reply, call.label = bytes(entry.value), entry.label or call.label
             break
     return call
