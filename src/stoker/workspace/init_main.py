@@ -295,7 +295,7 @@ class _Command:
         self.stopped = ""
         self.kill_at: float | None = None
         self._kept_bytes, self._shown = kept_bytes, shown
-        self._head, self._tail, self._size = b"", b"", 0
+        self._head, self._tail, self._size = bytearray(), bytearray(), 0
         self._unshown, self._show_at = b"", 0.0
         self._decode = codecs.getincrementaldecoder("utf-8")("replace").decode
 
@@ -303,7 +303,8 @@ class _Command:
         half, self._size = self._kept_bytes // 2, self._size + len(data)
         room = half - len(self._head)
         self._head += data[:room]
-        self._tail = (self._tail + data[room:])[half - self._kept_bytes :]
+        self._tail += data[room:]
+        del self._tail[: half - self._kept_bytes]
         if self._shown:
             self._unshown = (self._unshown + data)[-SHOWN_BYTES_MAX - 1 :]
 
