@@ -1,6 +1,6 @@
-"""One run each of `no-op` and `peak`, in a few lines of figures that every release can give.
+"""Short runs of the main scenarios, in a few lines of figures that compare across versions.
 
-    VERSION/.venv/bin/python benchmarks/versions.py [no-op] [peak] [--seed=N] [BENCH OPTIONS]
+    VERSION/.venv/bin/python benchmarks/versions.py [SCENARIO...] [--time] [BENCH OPTIONS]
 
 It plays the Stoker that is installed beside the interpreter. To compare versions, give each an
 environment, and run them in turn. A run that passes --limit-gb or --limit-s is ended.
@@ -17,11 +17,24 @@ from pathlib import Path
 
 import psutil
 
+QUICK = [
+    "run.warmup_s=70",
+    "run.measure_s=30",
+    "run.drain_s=0",
+    "load.bursts=[{at_s=0,for_s=45,factor=4}]",
+]
+"""A burst at the start brings the load to its steady level, which would take five minutes."""
 SETTINGS = {
     "no-op": ["run.warmup_s=4", "run.measure_s=10"],
-    "peak": ["run.warmup_s=170", "run.measure_s=40", "run.drain_s=0", "load.bursts=[]"],
+    "peak": QUICK,
+    "production": QUICK,
+    "production-mixed": QUICK,
 }
-FIGURES = "steps_per_s", "steps_per_cpu_s", "longest_stall_s", "overhead_ms", "turns", "invalid"
+FIGURES = (
+    *("invalid", "steps_per_s", "steps_per_cpu_s", "turns", "short_steps", "overhead_ms"),
+    *("longest_stall_s", "live_text", "token_lag_ms", "first_token_s", "cost"),
+)
+TIME = "slowdown", "turn_s", "floor_s", "prefill_ratio", "resources", "loop_pause_under_load_ms"
 
 
 def play(command, log, limit_s, limit_gb):
@@ -53,19 +66,23 @@ def end(parents):
 
 def brief(value):
     if isinstance(value, dict):
-        return " ".join(f"{key}={brief(each)}" for key, each in value.items() if key[:3] != "by_")
-    return f"{value:.4g}" if isinstance(value, float) else str(value)[:160]
+        known = ((key, it) for key, it in value.items() if it not in (None, {}))
+        shown = (f"{key}={brief(it)}" for key, it in known if key not in ("by_kind", "by_step"))
+        return f"({' '.join(shown)})"
+    return f"{value:.4g}" if isinstance(value, float) else str(value)[:200]
 
 
-def show(report):
-    print(*(f"{key}: {brief(report.get(key))}" for key in FIGURES), sep="; ")
-    print("short steps:", brief(report["short_steps"]), "; cost:", brief(report["cost"]))
-    print("violations:", sum(report["violations"].values()))
+def show(report, with_time):
+    print(*(f"{key} {brief(report[key])}" for key in FIGURES if key in report), sep="; ")
+    print("violations", sum(report["violations"].values()), "in", brief(report["time"]["machine"]))
+    if with_time:
+        print(*(f"{key} {brief(report[key])}" for key in (*TIME, "time")), sep="; ")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("scenarios", nargs="*", default=list(SETTINGS))
+    parser.add_argument("scenarios", nargs="*", default=["no-op", "peak"])
+    parser.add_argument("--time", action="store_true", help="also say where the time goes")
     parser.add_argument("--limit-s", type=float, default=280)
     parser.add_argument("--limit-gb", type=float, default=64)
     options, others = parser.parse_known_args()
@@ -77,7 +94,7 @@ def main():
             with log.open("w") as file:
                 print(f"{name}:", play(command, file, options.limit_s, options.limit_gb))
             if (out / "report.json").exists():
-                show(json.loads((out / "report.json").read_text()))
+                show(json.loads((out / "report.json").read_text()), options.time)
             else:
                 print(*(line[:160] for line in log.read_text().splitlines()[-6:]), sep="\n")
 

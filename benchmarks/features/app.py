@@ -35,10 +35,8 @@ async def worker(first: stoker.Checkpoint | None = None, project: Project | None
                 stoker.emit(await copy.do(given[1]))
             case "rewind":
                 stoker.emit(project.rewind(stoker.Checkpoint(stoker.info().session, given[0])))
-            case "copy":
-                await project.put_file(given[1], file := await project.get_file(given[0]))
-                await file.drop()
-                stoker.emit(file.size)
+            case "put":
+                stoker.emit(project.put_file(given[0], stoker.File(**given[1])))
             case "carry":
                 stoker.emit(None)
                 stoker.restart(None, project)

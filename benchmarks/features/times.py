@@ -21,6 +21,7 @@ import sysconfig
 import tempfile
 import time
 from contextlib import aclosing, asynccontextmanager
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from random import Random
@@ -272,10 +273,12 @@ class Bench:
             if count in (90, 270, 900):
                 await self.time(f"of {count}", order, session, "ask", times=3)
         session = await self.client.open("worker")
-        self.row("get_file and put_file")
-        for size in 100, 25 * MB:
+        for size in 100, MB, 25 * MB:
+            self.row(f"a workspace's file of {size:,} bytes")
             await order(session, "do", f"head -c {size} /dev/urandom > a")
-            assert await self.time(f"of {size:,}", order, session, "copy", "a", "b") == size
+            file = await self.time("get_file", order, session, "get_file", "a")
+            await self.time("put_file", order, session, "put", "b", file)
+            await order(session, "do", "cmp a b")
 
     async def restarts(self):
         talks, rng = {}, Random(0)
@@ -368,12 +371,15 @@ class Bench:
                 bodies["responses"] = {"input": messages}
                 bodies["messages"] = {"messages": messages, "max_tokens": 100_000}
             self.row(title)
+            words = self.large(50_000) if title == "a long reply" else 0
             for api, fields in bodies.items():
                 for way in "", "again", "streamed", "keyed":
                     body = json.dumps({"model": "chat", "stream": way == "streamed", **fields})
                     key = {"Idempotency-Key": os.urandom(8).hex()} if way == "keyed" else {}
                     given = f"/v1/{api}", "POST", body.encode()
-                    await self.time(way or api, lambda a=given, b=key: self.request(*a, **b))
+                    said = await self.time(way or api, partial(self.request, *given, **key))
+                    assert said.count(b"word") >= words and b'"error":{' not in said, said[-200:]
+                    assert words or b'"%d"' % len(messages) in said, said[-200:]
 
     async def status(self):
         client, opened = self.client, 0
