@@ -1,4 +1,5 @@
 """Upgrades a real replicated cluster under load, as the manual says, and checks every answer.
+Then it restores the earlier release's backup, and checks that too.
 
 python -m tests.formats.upgrade_trial OLD_STOKER [--kill] [--ledgers 2] [--sessions 10]
 
@@ -9,6 +10,7 @@ import argparse
 import asyncio
 import json
 import random
+import shutil
 import socket
 import sys
 import tempfile
@@ -160,12 +162,13 @@ class Load:
     def __init__(self, cluster, client, http):
         self.cluster, self.client, self.http = cluster, client, http
         self.turns, self.parked, self.longest_s = Counter(), [], 0.0
-        self.upgraded, self.over = asyncio.Event(), False
+        self.upgraded, self.over, self.ids = asyncio.Event(), False, []
 
     async def user(self, agent, number):
         """Every third one rests from its second turn until the upgrade is over."""
         id, n, rng = f"{agent}-{number}", 0, random.Random(f"{agent}{number}")
         session = None if agent == "gateway" else await self.client.open(agent, id=id)
+        self.ids += [id] * bool(session)
         while not self.over:
             n, began_s = n + 1, time.monotonic()
             answer = await (self.turn(session, n) if session else self.ask_gateway(id, n, rng))
@@ -245,6 +248,30 @@ async def require_no_way_back(cluster, old):
     assert "upgrade Stoker" in said, said
 
 
+async def restore_and_carry_on(cluster, client, ids):
+    """The old release's last backup, on empty members, answers the next turn of every session."""
+    await cluster.stop(cluster.members)
+    shutil.rmtree(cluster.folder / "stoker-data")
+    (cluster.folder / "app.py").write_text(MENDED)
+    cluster.part_into_cells()
+    await cluster.start(NEW, cluster.members)
+    await cluster.command(NEW, "restore", "cluster.toml", "before.backup")
+    await cluster.start(NEW, NODES)
+
+    async def carry_on(id):
+        session = client.session(id)
+        while (status := await session.status()).state != "waiting" or status.unread:
+            if status.state == "parked":
+                await session.resume()
+            await asyncio.sleep(1)
+        await session.send(status.events + 1)
+        for n in range(1, status.events + 2):
+            assert (await session.next_event()).value == EXPECTED[id.partition("-")[0]](n), (id, n)
+
+    await asyncio.gather(*map(carry_on, ids))
+    print(f"the old backup was restored, and its {len(ids)} sessions carried on")
+
+
 async def main(options):
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="upgrade-")), options.ledgers)
     print("logs are in", cluster.folder)
@@ -252,7 +279,7 @@ async def main(options):
     try:
         await cluster.start(options.old, cluster.members + NODES)
         client = stoker.AsyncClient(cluster.urls, timeout_s=120)
-        async with asyncio.timeout(options.load_s + 200), client, aiohttp.ClientSession() as http:
+        async with asyncio.timeout(options.load_s + 300), client, aiohttp.ClientSession() as http:
             load = Load(cluster, client, http)
             async with asyncio.TaskGroup() as tasks:
                 for agent in EXPECTED:
@@ -265,6 +292,7 @@ async def main(options):
             print(f"longest turn: {load.longest_s:.1f} s; parked once:", sorted(load.parked))
             assert doubts == set(load.parked), f"the check foresaw {sorted(doubts)}"
             await require_no_way_back(cluster, options.old)
+            await restore_and_carry_on(cluster, client, load.ids)
             print("held")
     finally:
         await cluster.stop(NODES)
