@@ -8,7 +8,9 @@
 
 **Fix.** A viewer that has caught up takes at least the present owner's first number.
 
-**Test.** `tests/live/test_returning_viewers.py`. It needs the shard to leave and to return, with the reply's end seen only in between.
+**Test.** `tests/live/test_returning_viewers.py`. It needs the shard to leave and to return, with the reply's end seen only in between. `test_storm_of_cuts.py` does that at random.
+
+**Results.** The tester's script had 33 repeats in 1,590 views before the fix, and none after it, in one run each. A larger form of the random test failed in 20 of the first 29 seeds before, and in none of 160 after. It also showed a worse symptom of the same cause: a reply could be sent again after the event that replaces it, and so stay on the screen.
 
 ## A cancelled reply
 
