@@ -35,4 +35,9 @@ A stop of the node is covered by [the drain at a signal](../draining-at-a-signal
 
 A lost sandbox, or a call that is undone or interrupted, still goes back to the last save. So does a directory that has outgrown `max_bytes` or finds no room in the blob store for about 10 s, with a warning in the node's log.
 
+Two ways to save it in spite of that were read through, and neither was built:
+
+- **Wait for room, as a call's save does.** A release cannot be cancelled, and the session's next call waits for it. That call may be the one that deletes the files, so the session and any drain could wait for ever.
+- **Use the whole store, as a clean-up does.** One tenant's idle workspaces hold up to 2 GB each, so they could fill it and pause every other tenant.
+
 **Tests.** `tests/host/test_background_work.py`.

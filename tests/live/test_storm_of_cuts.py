@@ -68,7 +68,8 @@ async def watch(c, rng, name):
         while isinstance(item, stoker.Provisional):
             if not item.offset and texts.pop(item.future, ""):
                 begun_again.add(item.future)
-            assert item.offset == len(had := texts.get(item.future, ""))
+            had = texts.get(item.future, "")
+            assert item.offset == len(had)
             texts[item.future], item = had + item.text, await anext(items)
         assert texts == item.value
         runs = Counter(reply_to(prompt) for prompt, _ in c.requests if prompt.startswith(name))

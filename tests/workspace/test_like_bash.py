@@ -171,7 +171,8 @@ from stoker.workspace.confinement import Confinement
 from stoker.workspace.jail import Jail, JailCommand
 top = pathlib.Path(sys.argv[1])
 def run(command):
-    print(asyncio.run(jail.run(JailCommand(command, False, "", 999, False), 60)).data, end="")
+    outcome = asyncio.run(jail.run(JailCommand(command, False, "", 999, False), 60))
+    print(outcome.data.decode(), end="")
 """
 
 

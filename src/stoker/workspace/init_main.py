@@ -9,6 +9,7 @@ and has no answer. See journal/one-jail-for-each-workspace.md.
 from __future__ import annotations
 
 import _socket
+import binascii
 import codecs
 import ctypes
 import fcntl
@@ -318,7 +319,7 @@ class _Command:
     def outcome(self) -> dict[str, Any]:
         omitted = self._size - len(self._head) - len(self._tail)
         gap = b"\n[%d bytes left out]\n" % omitted if omitted else b""
-        data = (self._head + gap + self._tail).decode("latin-1")
+        data = binascii.b2a_base64(self._head + gap + self._tail, newline=False).decode()
         ending = {"exit_code": self.exit_code, "stopped": self.stopped, "changed": self.changed}
         return {"data": data, "omitted": omitted, "is_new_shell": self.is_new_shell, **ending}
 

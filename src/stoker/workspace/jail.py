@@ -57,8 +57,8 @@ class JailCommand(msgspec.Struct):
 
 class JailOutcome(msgspec.Struct):
     exit_code: int
-    data: str
-    """The output's bytes, as Latin-1."""
+    data: bytes
+    """The output. It travels in base64."""
     omitted: int
     stopped: Limit
     has_shell: bool
@@ -131,7 +131,7 @@ class Jail:
         finally:
             if self._ended is None or self._ended.stopped in ("memory", "processes"):
                 self.close()  # That also frees its temporary files.
-        return self._ended or JailOutcome(137, "", 0, "time", has_shell=False)
+        return self._ended or JailOutcome(137, b"", 0, "time", has_shell=False)
 
     async def start(self) -> None:
         """Wait until it can run a command. If that fails or is cancelled, it is closed."""

@@ -127,7 +127,7 @@ class Workspace:
         if restarted := in_shell and (self._lost_shell or _calling_agent() in self._untold):
             self._lost_shell = False
             self._untold = sorted({*self._untold} - {_calling_agent()})
-        text = outcome.data.encode("latin-1").decode(errors="replace")
+        text = outcome.data.decode(errors="replace")
         return Output(outcome.exit_code, text, outcome.stopped, restarted)
 
     async def _on_file(self, action: str, path: str, size: int, stdin: str = "") -> bytes:
@@ -144,7 +144,7 @@ class Workspace:
             order.draft,
         ]
         outcome = await self._obey(order, None)
-        data = outcome.data.encode("latin-1")
+        data = outcome.data
         if outcome.omitted:
             raise TooLarge(f"the file has over {most:,} bytes: read a part, as with sed")
         if outcome.stopped:
@@ -175,7 +175,7 @@ class Workspace:
         agent, had_shell, was_changed = _calling_agent(), self._has_shell, self._shell_changed
         if order.needs_state and agent in self._held_back:
             self._untold = sorted({*self._untold, agent})
-            return JailOutcome(NOT_RUN_CODE, NOT_RUN.decode(), 0, "", had_shell)
+            return JailOutcome(NOT_RUN_CODE, NOT_RUN, 0, "", had_shell)
         self._held_back = sorted({*self._held_back} - {agent})
         self._shell_users = sorted({*self._shell_users, agent})
         order.agent = agent
