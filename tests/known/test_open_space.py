@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 import stoker
-from stoker.blobs.interface import BlobsFull
+from stoker.blobs.interface import BlobsFull, BlobsUnavailable
 from tests.host.rig import simulated
 from tests.host.test_clean_ups_in_a_pause import add_read, cancel_in_a_pause
 from tests.host.test_history_in_blobs import LARGE, failing, watched
@@ -29,6 +29,21 @@ async def test_a_session_whose_large_value_cannot_be_stored_can_be_closed(c):
         )
     await asyncio.gather(sending, closing, return_exceptions=True)
     assert closed
+
+
+@known("a deletion waits for the session's records, and so for its large value")
+@simulated(shards=1)
+async def test_a_session_with_a_large_value_can_be_deleted_while_the_blob_store_is_down(c):
+    await watched(c)
+    session = await c.user.open("mirror")
+    with failing("put", BlobsUnavailable):
+        sending = asyncio.create_task(session.send(LARGE))
+        await asyncio.sleep(1)
+        deleting = asyncio.create_task(session.delete())
+        await asyncio.wait([deleting], timeout=20)
+        is_deleted = deleting.done() and not deleting.exception()
+    await asyncio.gather(sending, deleting, return_exceptions=True)
+    assert is_deleted
 
 
 @known("failing the calls that have no room would let a loop of retries store failures for ever")

@@ -17,8 +17,9 @@ def known(reason):
 
 
 @known("an interactive bash treats all errors of expansion alike")
-async def test_the_shell_goes_on_after_an_error_that_does_not_stop_bash(workspace):
-    box, lines = workspace(), "echo $((1/0))\ntrue"
+@pytest.mark.parametrize("line", ["echo $((1/0))", "readonly a=1; a=2"])
+async def test_the_shell_goes_on_after_an_error_that_does_not_stop_bash(workspace, line):
+    box, lines = workspace(), f"{line}\ntrue"
     assert (await box.shell(lines)).exit_code == (await box.run(lines)).exit_code
 
 
@@ -29,6 +30,15 @@ async def test_the_shell_goes_on_after_an_error_that_does_not_stop_bash(workspac
 async def test_the_lines_after_an_eval_run_as_in_bash(workspace, line):
     ended = await workspace().shell(f"{line}\necho end")
     assert not ended.exit_code and "builtin" not in ended.text.partition("eval :")[2]
+
+
+@known("the shell's own lines are read and run as a command's are")
+@pytest.mark.parametrize("line", ["set -v", "set -T; trap 'echo returned' RETURN"])
+async def test_a_traced_shell_shows_only_its_commands(workspace, line):
+    box = workspace()
+    await box.shell(line)
+    text = (await box.shell("eval :\ntrue")).text
+    assert "builtin" not in text and "returned" not in text
 
 
 @known("each command's descriptors 0 to 2 are set for it, and put back")
