@@ -15,7 +15,7 @@ from msgspec.structs import replace
 import stoker
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
-from stoker.cluster.nodes.replacing import serving_pid
+from stoker.cluster.nodes.replacing import check_replaceable, serving_pid
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.errors import ConfigError
 from tests.sandbox.rig import doomed, until
@@ -218,6 +218,8 @@ async def test_a_process_that_cannot_serve_leaves_the_old_one_alone(node):
         await node.cluster.replace(NODE)
     with pytest.raises(ConfigError, match="host-0 is not a node with sandboxes or model servers"):
         await node.cluster.replace("host-0")
+    with pytest.raises(ConfigError, match=r"no node called joined.* give its --join options"):
+        check_replaceable(node.cluster.config, "joined")
     assert await node.sh("tool true") == "first:"
     assert await node.let_go("method") == "first 1 1:held"
 

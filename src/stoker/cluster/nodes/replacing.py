@@ -79,6 +79,12 @@ def serving_pid(config: ClusterConfig, name: str) -> int | None:
 
 
 def check_replaceable(config: ClusterConfig, name: str) -> None:
+    members = [member.name for ledger in config.ledgers for member in ledger.members]
+    if name not in members and all(node.name != name for node in config.nodes):
+        raise ConfigError(
+            f"the cluster's file has no node called {name}. To replace a node that has joined, "
+            "give its --join options again"
+        )
     if not any(node.name == name and node.role == "instances" for node in config.nodes):
         raise ConfigError(
             f"{name} is not a node with sandboxes or model servers, so it cannot be replaced in "
