@@ -74,8 +74,8 @@ class Node:
                     note("internal_error", name=self.name, line=line[:300].decode(errors="replace"))
             self._log_read = log.tell()
 
-    def _start(self):
-        command = list(self.command)
+    def _start(self, *options):
+        command = [*self.command, *options]
         if self.skew and "stoker" in command:
             at = command.index("stoker")
             command[at : at + 1] = ["audit.skewed", self.skew]
@@ -91,6 +91,18 @@ class Node:
         note(
             "start", name=self.name, version=self.version, source=self.source, pid=self._process.pid
         )
+
+    async def replace(self, version):
+        """In place, as a deploy does. Returns the old process's exit code, if it ends in time."""
+        old, self.version = self._process, version
+        self._start("--replace")
+        await _gone([old], 3 * STOP_S)
+        return old.poll()
+
+    async def leave(self):
+        """It drains, and is not started again."""
+        async with self.down("main", gently=True):
+            self._holds += 1
 
     def _pick(self, scope):
         """`main` is the node's own process, `children` those below it, and `tree` both.

@@ -37,13 +37,24 @@ def _without(safeguard, profile, *checks, seconds=45):
     return Job(f"without-{safeguard}", arguments, checks)
 
 
+def _probe_without(safeguard, probe, *claims):
+    return Job(f"without-{safeguard}", f"probe {probe} --without {safeguard}", claims)
+
+
+_RESTORES = "every confirmed checkpoint restores exactly"
+
 JOBS = [
+    _probes("watched_talks"),
+    _probes("watched_talks_in_frames"),
     _probes("books_while_cells_change"),
     _probes("lost_cells"),
     _probes("shared_checkpoints"),
     _probes("checkpoints_through_power_cuts"),
     _probes("books_in_a_deploy"),
     _probes("frameworks_in_a_storm"),
+    _probes("forgetful_majority"),
+    _probes("every_disk_in_turn", "needed_after_a_cut"),
+    _probes("majority_of_disks_lost", "back_in_time", "full_disks", "replacing_a_member"),
     _probes("expiry"),
     _probes("neighbours"),
     _probes("unruly_agents"),
@@ -91,6 +102,12 @@ JOBS = [
         "without-log-closing",
         "probe paused_writers --without log-closing",
         ("a deposed host commits nothing", "every session keeps its events, and carries on"),
+    ),
+    _probe_without("links", "shared_checkpoints", _RESTORES),
+    _probe_without("clone-times", "shared_checkpoints", _RESTORES),
+    _probe_without("link-tenants", "shared_checkpoints", "no tenant gets another's files"),
+    _probe_without(
+        "groups", "user_tokens_in_a_storm", "no token reaches another group, or outlasts its end"
     ),
     _without("lease", "ambushes", "one_holder", seconds=75),
     _without("every-promise", "ambushes", "one_holder", seconds=75),

@@ -28,6 +28,7 @@ from audit.probes import (
     silence,
     space,
     storms,
+    talks,
     visitors,
     workflows,
 )
@@ -59,6 +60,7 @@ _MODULES = (
     shells,
     questions,
     books,
+    talks,
     cells,
     frameworks,
 )

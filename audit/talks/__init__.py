@@ -1,0 +1,1 @@
+"""Watched conversations with a coding assistant: its app, model server, users and checker."""
