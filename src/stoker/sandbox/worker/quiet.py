@@ -25,6 +25,7 @@ _POLL_S, _POLL_MAX_S = 0.005, 0.1
 _WAITERS = ("waitpid-", "asyncio-waitpid-")
 """The names of the threads in which asyncio waits for subprocesses."""
 _ALARMS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
+_unexamined: list[tuple[Scope, bool, asyncio.Future[bool]]] = []
 
 
 async def end(scope: Scope, stateful: bool) -> None:
@@ -44,10 +45,30 @@ async def end(scope: Scope, stateful: bool) -> None:
         if scope.spawned:
             scope.spawned = False
             await children.kill_all(scope.mark, scope.children)
-        if not (scope.forked or _has_work(scope, stateful) or _has_strays(scope)):
+        if not await _has_anything_left(scope, stateful):
             return
         await asyncio.sleep(gap_s)
         gap_s = min(2 * gap_s, _POLL_MAX_S)
+
+
+async def _has_anything_left(scope: Scope, stateful: bool) -> bool:
+    """Scopes that end together are examined together. That takes a look at every callback, so one
+    at a time, a few thousand would hold the worker for half a minute."""
+    loop = asyncio.get_running_loop()
+    if not _unexamined:
+        loop.call_soon(_examine)
+    _unexamined.append((scope, stateful, answer := loop.create_future()))
+    return await answer
+
+
+def _examine() -> None:
+    asked, _unexamined[:] = _unexamined.copy(), []
+    busy = {stateful: _with_callbacks(stateful) for stateful in (False, True)}
+    marks = _marks_of_strays()
+    for scope, stateful, answer in asked:
+        has_strays = not marks.isdisjoint((None, "0", str(scope.mark)))
+        if not answer.done():
+            answer.set_result(scope.forked or has_strays or _has_own_work(scope, busy[stateful]))
 
 
 async def cancel(scope: Scope) -> None:
@@ -153,7 +174,7 @@ class Baseline:
 
     def excess(self, scope: Scope) -> str:
         """Names something that the calls of the worker's only scope have left, if they have."""
-        if _has_work(scope, stateful=False):
+        if _has_own_work(scope, _with_callbacks(stateful=False)):
             return "a task, a timer or work in a thread pool"
         if scope.threaded or _has_more_threads(self._threads):
             return "a thread"
@@ -177,10 +198,6 @@ def _has_an_alarm() -> bool:
     return any(any(signal.getitimer(which)) for which in _ALARMS)
 
 
-def _has_work(scope: Scope, stateful: bool) -> bool:
-    return _has_own_work(scope, _with_callbacks(stateful))
-
-
 def _has_own_work(scope: Scope, busy: set[Scope | None]) -> bool:
     """What has no owner may be this scope's."""
     if scope.work or UNOWNED.work or scope in busy or UNOWNED in busy:
@@ -198,12 +215,13 @@ def _with_callbacks(stateful: bool) -> set[Scope | None]:
     return {_scope_of(handle) for handle in handles if handle and not handle.cancelled()}
 
 
-def _has_strays(scope: Scope) -> bool:
-    """Alarms, threads and processes that cannot be shown to be another's, or to be idle."""
+def _marks_of_strays() -> set[str | None]:
+    """Those of the living processes. None is for one with no mark, and for an alarm or a thread
+    that cannot be shown to be idle."""
     accounted = sum(map(_is_accounted_for, threading.enumerate()))
     if _has_an_alarm() or psutil.Process().num_threads() > accounted:
-        return True
-    return any(mark in (None, "0", str(scope.mark)) for mark in children.living().values())
+        return {None}
+    return set(children.living().values())
 
 
 def _has_more_threads(known: set[threading.Thread]) -> bool:
