@@ -5,9 +5,11 @@ import os
 import signal
 from contextlib import aclosing, closing, suppress
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
+from stoker import sim
 from stoker.cluster.machine.local import Launch
 from stoker.cluster.members import find_member
 from stoker.ledger.interface import LedgerUnavailable
@@ -103,6 +105,26 @@ def test_only_a_member_that_is_far_ahead_counts():
     assert further_ahead("a", {"a": 1000, "b": 9000, "c": 9001}) == ["c", "b"]
     assert further_ahead("a", {"a": 1000, "b": 1100, "c": 10}) == []
     assert further_ahead("a", {"b": 9000, "c": 10}) == []
+
+
+@pytest.mark.parametrize(("behind", "leaves"), [(400, False), (2000, True)])
+def test_a_leader_of_a_full_cell_may_be_a_fraction_of_a_second_behind(behind, leaves):
+    async def main():
+        leadership = Leadership(None, "a", None, None)
+        leadership.hand_over = AsyncMock()
+
+        async def read():
+            count = 2500 * asyncio.get_running_loop().time()
+            leadership._applied = {"a": count - behind, "b": count, "c": count}
+            return {}
+
+        leadership._sync_times = read
+        for _ in range(10):
+            await leadership.step(True, 2 * SLOW_S)
+            await asyncio.sleep(1)
+        return leadership.hand_over.called
+
+    assert sim.run(main()) == leaves
 
 
 async def test_a_leader_that_falls_behind_in_applying_hands_the_lead_over(

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 from collections.abc import Mapping
+from math import inf
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.supervisor import reports
@@ -17,8 +18,9 @@ _SLOW_STEPS = 3
 _TRANSFER_S = 0.6
 """Raft gives a transfer up after an election timeout, and etcd does not say so."""
 _TIMES_FASTER = 4
-BEHIND_ENTRIES = 250
-"""About half a second of a busy ledger's log. Members' counts are not read at one moment."""
+BEHIND_ENTRIES, BEHIND_S = 250, 0.5
+"""A leader is behind if it lacks both so many entries and so long a stretch of the log. Members'
+counts are not read at one moment, and whoever leads a full cell is a little behind the others."""
 _APPLIED = re.compile(rb"^etcd_server_proposals_applied_total (\S+)$", re.MULTILINE)
 _SYNCS = re.compile(rb"^etcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)$", re.MULTILINE)
 
@@ -33,9 +35,10 @@ def faster_disks(name: str, sync_s: Mapping[str, float]) -> list[str]:
     return faster if own_s > SLOW_S and 2 * len(faster) > len(sync_s) else []
 
 
-def further_ahead(name: str, applied: Mapping[str, float]) -> list[str]:
+def further_ahead(name: str, applied: Mapping[str, float], entries_per_s: float = 0.0) -> list[str]:
     """The members that have applied far more of the log than this one, the furthest first."""
-    ahead = (m for m in applied if applied[m] - applied.get(name, applied[m]) > BEHIND_ENTRIES)
+    far = max(BEHIND_ENTRIES, BEHIND_S * entries_per_s)
+    ahead = (m for m in applied if applied[m] - applied.get(name, applied[m]) > far)
     return sorted(ahead, key=applied.__getitem__, reverse=True)
 
 
@@ -53,6 +56,7 @@ class Leadership:
         self._totals: dict[str, tuple[float, float]] = {}
         self._applied: dict[str, float] = {}
         """From the metrics, since a member that is busy with its file is slow to give a status."""
+        self._applied_s = -inf
         self._slow_steps = 0
 
     async def step(self, leading: bool, commit_s: float) -> None:
@@ -60,8 +64,13 @@ class Leadership:
         if not leading or commit_s < SLOW_S:
             self._totals, self._slow_steps = {}, 0
             return
+        before, before_s = self._applied, self._applied_s
         faster = faster_disks(self._name, await self._sync_times())
-        ahead = further_ahead(self._name, self._applied)
+        self._applied_s = asyncio.get_running_loop().time()
+        grown = max((n - before.get(name, n) for name, n in self._applied.items()), default=0)
+        ahead = further_ahead(
+            self._name, self._applied, grown / (self._applied_s - before_s or inf)
+        )
         self._slow_steps = self._slow_steps + 1 if faster or ahead else 0
         if self._slow_steps >= _SLOW_STEPS:
             why = "its disk is slow" if faster else "it is behind in applying the log"
