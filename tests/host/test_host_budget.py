@@ -9,7 +9,7 @@ import pytest
 import stoker
 from stoker.errors import Refused
 from stoker.host.budget import budget, sharing
-from stoker.host.budget.holdings import InUse
+from stoker.host.budget.holdings import InUse, weigh
 from stoker.host.budget.meter import Meter, Reading
 from stoker.host.core.events import MemoryReviewed
 from stoker.protocol.gauge import Gauge
@@ -73,6 +73,29 @@ async def test_resting_sessions_leave_early_and_none_is_refused(c):
     sessions = await fill(c, 0.1)
     assert len(sessions) == 60 and 0.5 < c.fullest < budget.PUT_OUT_ALL
     assert await turn(sessions[0], 0.1) == 0.1
+
+
+@simulated(hosts=1)
+async def test_the_replies_that_are_kept_for_viewers_count(c):
+    @c.app.agent
+    async def child() -> None:
+        await c.app.model("model").ask("hello")
+
+    @c.app.agent
+    async def parent() -> None:
+        await asyncio.gather(*(child() for _ in range(20)))
+        await asyncio.sleep(5)
+
+    await c.user.open("parent", stream=True)
+    await asyncio.sleep(3)
+    shards = [*c.hosts["host-0"]._rt.state.shards.values()]
+    (history,) = (it.history for shard in shards for it in shard.sessions.values())
+    size, before = (
+        sum(len(it.value) for it in history.last_replies.values()),
+        await weigh(shards, tuple),
+    )
+    history.last_replies.clear()
+    assert sum(before) - sum(await weigh(shards, tuple)) == size > 0
 
 
 @simulated(hosts=2, policy="blind", shards=16)

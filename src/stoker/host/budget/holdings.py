@@ -29,8 +29,9 @@ class Weights(NamedTuple):
 
 
 def _weight_of(session: SessionState) -> int:
-    agents = len(session.tree.live) if session.tree else 0
-    return SESSION_BYTES + AGENT_BYTES * agents + session.history.loaded_size
+    agents, history = len(session.tree.live) if session.tree else 0, session.history
+    replies = sum(len(it.value) for it in history.last_replies.values())
+    return SESSION_BYTES + AGENT_BYTES * agents + history.loaded_size + replies
 
 
 async def weigh(shards: list[ShardState], copies: Callable[[], Iterable[SessionState]]) -> Weights:
