@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from stoker.host.standby import feeder
+from stoker.host.standby.updates import Incoming
 from stoker.protocol.gauge import Gauge
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
@@ -151,6 +152,20 @@ async def test_a_busy_host_sends_and_takes_copies_only_for_a_handover(c, host, l
     assert c.counters()["copies_sent"] == (3 if load < 0.6 else 0)
     await c.hosts["host-0"].drain()
     await reach(lambda: c.counters()["copies_used"] == 3)
+
+
+@simulated(slots=200)
+async def test_a_standby_answers_few_of_the_updates_and_none_is_sent_twice(c):
+    await open_crews(c, ids_on(c, "host-0", 3))
+    await asyncio.sleep(20)
+    (link,) = c.hosts["host-0"]._feeder._links.values()
+    follower, sent = c.hosts["host-1"]._follower, link.stream.sent
+    with (
+        patch.object(follower, "_answer", wraps=follower._answer) as answers,
+        patch.object(Incoming, "take", autospec=True, side_effect=Incoming.take) as updates,
+    ):
+        await asyncio.sleep(10)
+    assert 2.5 * answers.call_count < updates.call_count <= link.stream.sent - sent + 1
 
 
 @simulated(slots=400, shards=128)

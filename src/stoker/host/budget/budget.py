@@ -118,7 +118,7 @@ class Budget:
     @property
     def is_awaited(self) -> bool:
         """Some session waits for room."""
-        return any(not room.done() for room in self._waiting)
+        return bool(self._waiting) and any(not room.done() for room in self._waiting)
 
     def hurry(self, room: Room) -> None:
         """It is for a session that is to be ended, so it may use the last of the memory."""

@@ -63,6 +63,7 @@ class AgentWorkerPool:
         self._live: dict[WorkerProcess, Crew] = {}
         self._busy: dict[WorkerProcess, None] = {}
         """The workers that have been sent an order since they were last seen with no work."""
+        self._unflushed: dict[WorkerProcess, None] = {}
         self._stranded: dict[WorkerJob, None] = {}
         self._alarm: asyncio.TimerHandle | None = None
         """Set while an answer is due. Most come in time, and then the host never wakes to look."""
@@ -106,8 +107,9 @@ class AgentWorkerPool:
         return not self.choose(tenant, agent, place).stalled
 
     def flush(self) -> None:
-        for worker in self._busy:
+        for worker in self._unflushed:
             worker.pipe.flush()
+        self._unflushed.clear()
 
     def strand(self, job: WorkerJob) -> None:
         """It has work and no worker, and gets `on_stall` in its turn."""
@@ -115,7 +117,7 @@ class AgentWorkerPool:
         self._overdue.set()
 
     def _on_order(self, worker: WorkerProcess) -> None:
-        self._busy[worker] = None
+        self._busy[worker] = self._unflushed[worker] = None
         if self._alarm is None:
             self._alarm = self._loop.call_later(LOOK_S, self._overdue.set)
 

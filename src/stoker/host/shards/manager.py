@@ -469,6 +469,8 @@ class ShardManager:
 
     def _must_make_room(self, now: float) -> bool:
         """The host is short of memory, and a pass would free some."""
+        if not self.shard.sessions:
+            return False
         rest_s = self._rt.budget.rest_s(EVICT_AFTER_S)
         if rest_s >= EVICT_AFTER_S or now < self._tended_s + max(rest_s, PRESSED_COMPACT_S):
             return False

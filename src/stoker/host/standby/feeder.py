@@ -183,7 +183,7 @@ class Feeder:
 
     def _send_updates(self) -> None:
         for followed in self._shards.values():
-            if followed.shard.owned:
+            if followed.copies and followed.shard.owned:
                 self._add_news(followed)
         now = self._rt.now()
         for link in [*self._links.values()]:

@@ -18,7 +18,15 @@ from stoker.host.shards.shard import Shard
 from stoker.host.shards.takeover import Takeovers
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.standby.choice import COPIES_LOAD_MAX, NEW_COPIES_LOAD_MAX
-from stoker.host.standby.updates import UPDATE_S, Begun, Grown, Incoming, Update, segments_of
+from stoker.host.standby.updates import (
+    ANSWER_S,
+    UPDATE_S,
+    Begun,
+    Grown,
+    Incoming,
+    Update,
+    segments_of,
+)
 from stoker.host.storage import packing, slicing
 from stoker.host.storage.records import Opened, outline
 from stoker.host.storage.stored import Stored
@@ -54,6 +62,7 @@ class _Owner:
     address: str
     stream: Incoming
     heard_s: float
+    answered_s: float = -inf
     is_forgotten: bool = False
     shards: dict[int, "_Followed"] = field(default_factory=dict)
     hurried: list[int] = field(default_factory=list)
@@ -150,12 +159,13 @@ class Follower:
             self._rt.state.errors.report("a standby", "it dropped one host's copies")
             self._forget(owner)
         self._monitor.on_word(owner.incarnation, bool(owner.shards))
-        self._answer(owner, message.is_routine)
+        if not message.is_routine or now >= owner.answered_s + ANSWER_S:
+            self._answer(owner, message.is_routine)
 
     def _answer(self, owner: _Owner, is_routine: bool = False) -> None:
         count = FORGOTTEN if owner.is_forgotten else owner.stream.count
         copied = Copied(owner.stream.stream, count, [*owner.building], self._has_room(owner))
-        copied.is_routine = is_routine
+        copied.is_routine, owner.answered_s = is_routine, self._rt.now()
         self._rt.send(owner.address, copied)
 
     def _has_room(self, owner: _Owner) -> bool:

@@ -11,6 +11,8 @@ from stoker.protocol.standby import Copying
 
 UPDATE_S = 0.1
 """An owner sends each of its standbys an update this often, so its silence soon shows."""
+ANSWER_S = 0.25
+"""A standby answers routine updates only this often, since it may have an owner in every host."""
 RESEND_S = 0.5
 RESENT_MAX = 64
 AHEAD_MAX = 1024
