@@ -57,7 +57,8 @@ async def _has_anything_left(scope: Scope, stateful: bool) -> bool:
     loop = asyncio.get_running_loop()
     if not _unexamined:
         loop.call_soon(_examine)
-    _unexamined.append((scope, stateful, answer := loop.create_future()))
+    answer: asyncio.Future[bool] = loop.create_future()
+    _unexamined.append((scope, stateful, answer))
     return await answer
 
 
