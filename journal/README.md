@@ -21,6 +21,7 @@ Older entries use some words that the manual no longer does. The **door** is adm
 - [The whole `production`, and the log in frames, on many machines](production-on-machines.md)
 - [One cell of real size, on many machines](real-size-on-machines.md)
 - [The whole `production` with full caches, on many machines](full-caches-on-machines.md)
+- [A whole cell through every fault, on many machines](last-runs-on-machines.md)
 - [The benchmark: figures that cannot flatter the runtime](benchmark.md)
 - [A benchmark of the path that users take](production-benchmark.md)
 - [The roofline of each scenario](roofline.md)
@@ -95,6 +96,7 @@ Older entries use some words that the manual no longer does. The **door** is adm
 - [Many cheap shards](many-cheap-shards.md)
 - [Scaling out, and the whole of `all-busy`](scaling-out.md)
 - [Ten cells on many machines: 400,000 sessions](ten-cells.md)
+- [Ten quarter cells beside one](ten-quarter-cells.md)
 - [`peak` on several machines, through four faults](many-machines.md)
 
 ## Hosts, takeovers and the network
