@@ -4,7 +4,8 @@ import math
 from datetime import UTC, datetime
 from decimal import Decimal
 from enum import Enum
-from threading import Lock
+from io import StringIO
+from threading import Event, Lock
 from typing import Annotated, NamedTuple
 from zoneinfo import ZoneInfo
 
@@ -321,6 +322,46 @@ def read(it: Watched) -> str:
 def test_a_lambda_that_the_tool_cannot_make_anew_stops_the_run(rehearse, function, written, change):
     session = hooked(rehearse, function, written, change)
     with pytest.raises(stoker.CallFailed, match="a hook changed `it`"):
+        _ = session.result
+
+
+def counter():
+    count = 0
+
+    def add(more):
+        nonlocal count
+        count += more
+        return count
+
+    return add
+
+
+def holding(make):
+    class Holder(BaseModel):
+        amount: int
+        _part: object = PrivateAttr(default_factory=make)
+
+    return Holder
+
+
+@pytest.mark.parametrize(
+    ("make", "use"),
+    [
+        (Event, lambda it: it.set()),
+        (StringIO, lambda it: it.write("x")),
+        (counter, lambda it: it(1)),
+        (lambda: lambda seen=[]: seen.append(1), lambda it: it()),
+    ],
+)
+def test_a_part_whose_inside_a_hook_has_changed_is_not_made_anew(rehearse, make, use):
+    def show(it: holding(make)) -> None: ...
+
+    def change(given):
+        given["it"].amount = 2
+        use(given["it"]._part)
+
+    session = hooked(rehearse, show, {"it": {"amount": 1}}, change)
+    with pytest.raises(stoker.CallFailed, match=r"a hook changed `it`.*cannot be saved"):
         _ = session.result
 
 

@@ -4,8 +4,10 @@ import threading
 from http.server import ThreadingHTTPServer
 
 import pytest
+from pydantic import BaseModel, PrivateAttr
 
 from tests.integrations.conftest import play  # noqa: F401
+from tests.integrations.test_hooks import hooked, setting
 
 
 def known(reason):
@@ -44,3 +46,23 @@ async def test_the_restart_of_a_remote_mcp_server_with_no_session_and_no_stream_
                 server.shutdown()
     await connection.__stoker_close__()
     assert "restarted" in results[1]
+
+
+class Flagged(BaseModel):
+    amount: int
+    _done: threading.Event = PrivateAttr(default_factory=threading.Event)
+
+
+def flag(it: Flagged) -> str:
+    return f"{it.amount} {it._done.is_set()}"
+
+
+@known("nothing shows whether the inside of a client or the like has changed")
+def test_a_hooks_change_inside_a_private_event_arrives_or_is_refused(rehearse):
+    session = hooked(rehearse, flag, {"it": {"amount": 1}}, lambda given: given["it"]._done.set())
+    assert "flag" not in session.calls or session.requests[1].text == "1 True"
+
+
+@known("it cannot be sent, and a new one could lack what the hook has done to it")
+def test_a_hook_can_change_a_field_beside_a_private_event(rehearse):
+    assert "flag" in hooked(rehearse, flag, {"it": {"amount": 1}}, setting("it", amount=2)).calls

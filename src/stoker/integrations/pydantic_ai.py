@@ -230,11 +230,13 @@ class _Arguments:
         return sent
 
     def _validated(self, name: str, value: Any) -> Validated:
-        """The value may still hold locks and the like from the argument that the hook was shown."""
+        """The value may still hold locks and lambdas from the argument that the hook was shown."""
         held, best = set(map(id, _parts_within(value))), Validated(value)
         if current_rules() >= CARRYING_RULES:
             for argument in reversed(self._unsent.get(current("a tool"), [])):
-                fixtures = [each for each in argument.fixtures if id(each.part) in held]
+                fixtures = [
+                    it for it in argument.fixtures if id(it.part) in held and it.is_as_made()
+                ]
                 if argument.name == name and len(fixtures) > len(best.fixtures):
                     best = Validated(value, fixtures, argument.written)
         return best

@@ -4,15 +4,21 @@ It travels as an object's snapshot does, so no validator, serializer or annotati
 what arrives. Its key is its parameter's name with `MARK` behind it. Only a `Validated` can be sent
 so, which neither a model nor a client can make.
 
-A part that is not data, such as a private lock, cannot travel. If the validators made it, the
-sandbox runs them on what the model wrote, and takes the part from the same place in their result.
+A lock or a lambda cannot travel. If the validators made it, the sandbox runs them on what the model
+wrote, and takes it from the same place in their result. That is no way for a client or the like,
+since nothing shows whether the hook has changed its inside.
 """
 
+import asyncio
 import gc
+import re
+import threading
 from collections import Counter
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Sequence
+from datetime import date, timedelta
+from decimal import Decimal
 from enum import Enum
-from types import FunctionType, ModuleType
+from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple, get_type_hints
 
 import msgspec
@@ -33,7 +39,7 @@ from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, GraphNode
 from stoker.workflow.objects.graph.unknown import UnknownParts
 from stoker.workflow.objects.graph.writer import GraphWriter, Unsavable
-from stoker.workflow.objects.imported import Imported
+from stoker.workflow.objects.imported import Imported, are_same
 from stoker.workflow.objects.kinds import can_be_copied, is_a_value
 
 MARK = " (validated)"
@@ -43,14 +49,20 @@ _ANNOTATED = "<annotation>"
 _FIXTURE = "<fixture>"
 """In place of a module: the name is the place of a `Fixture`."""
 _WRITTEN = "written"
+_LOCKS = type(threading.Lock()), type(threading.RLock()), asyncio.Lock
+_CONSTANTS = type, ModuleType, Enum, Decimal, date, timedelta, re.Pattern, *_LOCKS
 
 
 class Fixture(NamedTuple):
-    """A part of a validated value that is not data."""
+    """A lock, or a function that holds only constants, within a validated value."""
 
     part: Any
     place: str
     """In JSON: the name of its class, and then the attributes and positions that lead to it."""
+    constants: list[Any]
+
+    def is_as_made(self) -> bool:
+        return are_same(self.constants, _constants_in(self.part) or [])
 
 
 class Validated(NamedTuple):
@@ -65,21 +77,19 @@ def is_data(part: Any) -> bool:
 
 
 def fixtures_of(value: Any) -> list[Fixture]:
-    """Those that a new copy can stand in for. A lambda that reads the value's own fields cannot,
-    since its copy would read them as they were before the hook."""
-    found, data = list[Fixture](), dict[int, Any]()
+    found, seen = list[Fixture](), set[int]()
     waiting: list[tuple[Any, tuple[str | int, ...]]] = [(value, ())]
     for part, path in waiting:
-        if type(part) in SCALARS or isinstance(part, type | Enum) or id(part) in data:
+        if type(part) in SCALARS or isinstance(part, type | Enum) or id(part) in seen:
             continue
-        if is_data(part):
-            data[id(part)] = part
+        seen.add(id(part))
+        if isinstance(part, (*_LOCKS, FunctionType)):
+            if (constants := _constants_in(part)) is not None:
+                place = msgspec.json.encode([type(part).__qualname__, *path]).decode()
+                found.append(Fixture(part, place, constants))
+        elif is_data(part):
             waiting += ((inner, (*path, step)) for step, inner in _steps_from(part).items())
-        else:
-            place = msgspec.json.encode([type(part).__qualname__, *path]).decode()
-            found.append(Fixture(part, place))
-    mutable = {key for key, part in data.items() if not isinstance(part, tuple | frozenset)}
-    return [each for each in found if not _leads_to(each.part, mutable)]
+    return found
 
 
 def _steps_from(part: Any) -> dict[str | int, Any]:
@@ -90,19 +100,22 @@ def _steps_from(part: Any) -> dict[str | int, Any]:
     return dict([*items, *named])
 
 
-def _leads_to(start: Any, targets: Container[int]) -> bool:
-    """Globals do not count: a tool has its own in any case."""
-    parts, seen = [start], set()
+def _constants_in(start: Any) -> list[Any] | None:
+    """All that it holds, but for globals. None if some of that could change unseen, as a list or
+    the value's own `self` can."""
+    parts, seen = [start], set[int]()
     for part in parts:
-        if id(part) in targets:
-            return True
-        if id(part) not in seen and not isinstance(part, type | ModuleType):
-            seen.add(id(part))
-            if type(part) is FunctionType:
-                parts += part.__closure__, part.__defaults__, part.__kwdefaults__, vars(part)
-            else:
-                parts += gc.get_referents(part)
-    return False
+        if type(part) in SCALARS or isinstance(part, _CONSTANTS) or id(part) in seen:
+            continue
+        seen.add(id(part))
+        if type(part) is FunctionType:
+            named = (part.__kwdefaults__ or {}) | vars(part)
+            parts += part.__closure__, part.__defaults__, *named, *named.values()
+        elif type(part) in (tuple, CellType):
+            parts += gc.get_referents(part)
+        else:
+            return None
+    return parts
 
 
 class ValidatedCodec:
