@@ -117,6 +117,7 @@ Older entries use some words that the manual no longer does. The **door** is adm
 - [Noticing a host that has ended](refused-hosts.md)
 - [Standbys](standbys.md)
 - [Replacing a node in place](replacing-a-node.md)
+- [A rolling deploy in a large cell](deploys-in-a-large-cell.md)
 - [A slow ledger deposes nobody](a-slow-ledger-deposes-nobody.md)
 - [Reading the rows last](rows-last.md)
 - [Shares of shards](shares-of-shards.md)

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stoker.host.cluster.fitness import outreached
-from stoker.host.shards.placement import inheritance, needs
+from stoker.host.shards.placement import inheritance, needs, next_givers
 
 HOSTS = list("abcdef")
 
@@ -98,3 +98,14 @@ def test_a_host_yields_only_to_one_that_reaches_clearly_more():
 def test_a_few_of_every_pool_are_better_than_many_of_some():
     assert outreached({"sandbox": 3}, {"coder": 2, "sandbox": 1})
     assert not outreached({"coder": 2, "sandbox": 1}, {"sandbox": 3})
+
+
+def test_the_fullest_hosts_of_a_large_cell_give_together_while_another_lacks_many():
+    def givers(counts):
+        named = {f"{n:02}": count for n, count in enumerate(counts)}
+        return next_givers(needs(named, dict.fromkeys(named, 1)))
+
+    assert givers([0] * 4 + [34] * 30 + [40] * 2 + [45] * 4) == ["36", "37", "38", "39"]
+    assert givers([22] + [32] * 29 + [33] * 10) == ["30"]
+    assert givers([0, 1000, 1400, 1600]) == ["02"]
+    assert givers([32] * 40) == []

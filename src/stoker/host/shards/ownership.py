@@ -271,7 +271,7 @@ class Ownership:
             stretch = self._peers.monitor.detector.limit_s(now) / SUSPECT_S
             gap_s = HEARTBEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
             is_overdue = now > max(self._even_s + BALANCE_WAIT_S_MAX, self._round_s + BALANCE_GAP_S)
-            due = (calm_s > gap_s * stretch or is_overdue) and placement.next_giver(lacks) == me
+            due = (calm_s > gap_s * stretch or is_overdue) and me in placement.next_givers(lacks)
         elif (slow or self._holder.draining()) and not self._must_leave():
             due = calm_s > HEARTBEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
         else:

@@ -8,6 +8,9 @@ import heapq
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
+HOSTS_A_GIVER = 8
+"""See journal/deploys-in-a-large-cell.md."""
+
 
 def needs(counts: Mapping[str, int], weights: Mapping[str, int]) -> dict[str, int]:
     """From how many shards each owner has, alive or not, and each live host's weight: how many
@@ -50,6 +53,10 @@ def share_out(
     return [*(shard for shard in orphans if heirs.get(shard) == me), *rest]
 
 
-def next_giver(lacks: Mapping[str, int]) -> str | None:
-    """The one host whose turn it is to give working shards up."""
-    return min((name for name in lacks if lacks[name] < 0), default=None)
+def next_givers(lacks: Mapping[str, int]) -> list[str]:
+    """The hosts whose turn it is to give working shards up. Each host of a large cell has only a
+    few to spare, so one at a time would not keep up with a deploy, and the fullest go together.
+    They choose the same heirs, so the last shards go from one host at a time."""
+    count = min(len(lacks), max(lacks.values(), default=0)) // HOSTS_A_GIVER
+    givers = sorted(name for name in lacks if lacks[name] < 0)
+    return givers[:1] if count < 2 else sorted(givers, key=lacks.__getitem__)[:count]
