@@ -12,8 +12,9 @@ from tests.bench.tiny import TINY, write_tiny
 from tests.host.rig import Parrot
 from tests.known.test_fairness import known
 from tests.policy.hosts import Host
-from tests.policy.server import Server, chat
+from tests.policy.server import Server, chat, message
 from tests.policy.test_admission import small_fleet
+from tests.policy.test_models import took_s
 from tests.policy.test_prices import BUSY
 
 
@@ -150,3 +151,28 @@ def test_short_steps_stay_prompt_when_faults_overlap_on_a_small_fleet(tmp_path):
     times = "run={warmup_s=15,measure_s=25,drain_s=40}"
     sets = *load, times, "kinds.0.tools.tests.seconds=1", "cluster.hosts=2", f"faults=[{faults}]"
     assert play(tmp_path, write_tiny(tmp_path), *sets, sim=True)["short_steps"]["p99"] <= 3
+
+
+@known("it inherits no chat's text, without which it cannot refresh a context")
+def test_a_context_that_is_expected_back_outlives_newer_ones_after_its_node_is_replaced():
+    old, new = Server(cache_tokens=400_000), Server(cache_tokens=400_000)
+    old.answer("back", transcript := chat(("task", 20_000)))
+    old.advise("back", 0.1)
+    new.now, new.engine = old.now, old.engine
+    new.scheduler.inherit(old.scheduler.bequeath(old.now), new.now)
+    for n in range(120):
+        new.answer(f"{n}", chat((n, 8000)))
+        new.advise(f"{n}", 1e-4)
+    transcript.append(message("more", 10))
+    assert took_s(new.answer("back", transcript, 2)) < 0.1
+
+
+@known("short steps may not be held, so the wait falls on new sessions, however brief their turns")
+def test_an_overloaded_pool_has_nearly_the_slowdown_of_sticky_routing(tmp_path):
+    brief = "kinds.1.agents=1", "kinds.1.steps=1", "kinds.1.output_tokens=20"
+    load = "load.sessions=250", "load.turns=2", "models.block_tokens=512"
+    sets = *brief, *load, "run={warmup_s=100,measure_s=100,drain_s=100}"
+    aware, sticky = (
+        two_kinds(tmp_path, *sets, policy=name)["slowdown"]["p99"] for name in ("aware", "sticky")
+    )
+    assert aware <= 1.15 * sticky
