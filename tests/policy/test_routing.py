@@ -1,9 +1,11 @@
 from collections import Counter
+from random import Random
 
 import pytest
 
 from stoker.errors import ConfigError
 from stoker.policy.registry import load_policy
+from stoker.protocol.signals import Load
 from tests.policy.hosts import Host
 from tests.policy.rig import chat
 
@@ -89,6 +91,27 @@ def test_hosts_that_bind_many_sessions_at_once_do_not_all_fill_one_empty_sandbox
                 host.call(child)
             agents += 6 * (host.call(children[0], "tool", stateful=True).instance == "s0")
     assert 0 < agents <= 110
+
+
+def test_sixty_hosts_do_not_pile_the_sessions_of_lost_sandboxes_onto_the_same_few():
+    rng = Random(1)
+    loads = {f"s{n}": min(round(rng.gauss(105, 15)), 144) for n in range(232)}
+    steps = dict(loads)
+    for seed in range(60):
+        host = Host(sandboxes=len(loads), slots=144)
+        host.dispatcher.setting.rng.seed(seed)
+        turns = [host.turn() for _ in range(10)]
+        for turn in turns:
+            for _ in range(5):
+                host.call(host.agent(turn))
+            host.call(host.agent(turn), "tool", stateful=True)
+        for name, load in loads.items():
+            host.dispatcher.on_load(Load(name, running=load), host.now)
+        host.now += 60  # Its first bindings have shown in those loads.
+        host.tick(share=1 / 60)
+        for turn in turns:
+            steps[host.call(host.agent(turn), "tool", stateful=True).instance] += 3.5
+    assert sum(max(count - 144, 0) for count in steps.values()) < 50
 
 
 def test_slow_instances_are_shunned_but_for_a_rare_probe():

@@ -222,7 +222,7 @@ class HostDispatcher(StickyDispatcher):
                 left = Advice(release=True, moved=plan.shared)
                 self._advice.append(Advising(step.home, step.chat, left))
         elif step.stateful:
-            member = self._placement.workspace(step, agent.turn.running, plan)
+            member = self._placement.workspace(step, agent.turn, plan)
         else:
             member = self._placement.tool(step, plan)
         return member.instance.name if member else None

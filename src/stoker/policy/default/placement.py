@@ -14,6 +14,7 @@ from xxhash import xxh3_64_intdigest
 from stoker.policy.default.moves import HORIZON_TOKENS, TOLL, lane_toll
 from stoker.policy.default.options import Options
 from stoker.policy.default.prices import Need, Quote, load_time_s, miss_toll, need_of, sharing
+from stoker.policy.default.progress import TurnProgress
 from stoker.policy.default.readers import Readers
 from stoker.policy.default.store import FRESH_S, StoreWatch
 from stoker.policy.default.tables import remember
@@ -37,6 +38,10 @@ SETTLING_S = 8.0
 AGENT_DUTY = 0.7
 """The share of its time that a coding agent spends in its workspace."""
 HOSTS_MAX = 16
+DISPLACED_LOOKS, LOOKS_MIN = 128, 3
+"""When sandboxes are lost, every host binds many sessions at once, by the same reports. If each
+looked at many sandboxes, all would choose the same few. So they divide the first number among them,
+down to the second. See journal/policy-final-figures.md."""
 STAY = 0.5
 """With no store, a chat looks elsewhere only if its home costs this share of a move's toll."""
 DOUBT_S, DOUBT_AGE = 0.3, 0.9
@@ -66,10 +71,10 @@ class Placement:
         self._holders: OrderedDict[int, OrderedDict[str, float]] = OrderedDict()
         """For each prefix, when this host last sent it to each server."""
         self._reviewed_s = 0.0
-        self._hosts = 1.0
+        self._hosts = self._share = 1.0
 
     def review(self, pool: str, share: float, now: float) -> None:
-        self._hosts = min(1 / share, HOSTS_MAX)
+        self._hosts, self._share = min(1 / share, HOSTS_MAX), share
         if now >= self._reviewed_s + 1.0:
             fading, self._reviewed_s = exp((self._reviewed_s - now) / SETTLING_S), now
             for member in self._fleet.pools.get(pool, ()):
@@ -216,16 +221,20 @@ class Placement:
         sample = self._fleet.sample(step.pool, step.instance)
         return min(sample, key=lambda m: _stretch(m, m.steps, plan), default=None)
 
-    def workspace(self, step: StepInfo, agents: int, plan: PoolPlan) -> Member | None:
+    def workspace(self, step: StepInfo, turn: TurnProgress, plan: PoolPlan) -> Member | None:
         """A binding lasts the turn, and brings the turn's other agents along."""
+        looks = 2 * SAMPLE
+        if turn.was_bound or step.instance:
+            looks = min(max(round(DISPLACED_LOOKS * self._share), LOOKS_MIN), looks)
         best = min(
-            self._fleet.sample(step.pool, step.instance, 2 * SAMPLE),
+            self._fleet.sample(step.pool, step.instance, looks),
             key=lambda m: _stretch(m, (m.steps + m.usual_steps) / 2 + m.promised, plan),
             default=None,
         )
         if best is not None:
             # Other hosts see the same loads, and after a failure all bind many sessions at once.
-            best.promised += AGENT_DUTY * agents * self._hosts
+            best.promised += AGENT_DUTY * turn.running * self._hosts
+            turn.was_bound = True
         return best
 
     def _cheapest(

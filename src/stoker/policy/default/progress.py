@@ -32,6 +32,8 @@ class TurnProgress:
     steps: int = 0
     refused_s: float = 0.0
     """How long it waited for admission."""
+    was_bound: bool = False
+    """It has been given a sandbox for its objects."""
     outstanding: int = 0
     widest: int = 0
     pools: list[str] = field(default_factory=list)
