@@ -47,3 +47,14 @@ With no store, a move computes the context again, so only 29 replies moved in a 
 - The gain with tools on offer was not measured. The rig ignores tool calls, and the stand-ins' streams with one event for each token list made-up ids, so over HTTP those replies never move. In `production`, only the first 40% of a reply could.
 - Reasoning and tool calls, through `derender`. SGLang lists a reply's tokens only at its end.
 - A moved call's `cached_tokens` is that of its last request, since an aborted one reports none.
+
+## A reply that moved after its end
+
+A run on real processes with too little CPU had two wrong answers in 1,249 turns, among 636 moves. Both came from one reply of 1,557 tokens. It moved once, and ended on the second server. While the fifth check waited for `/detokenize`, the request still counted as running, and was interrupted again with its whole text. The stand-in had no way to say that nothing was left, so it wrote one more token. The committed value was exactly the right reply and that token.
+
+There were two faults, and each now has a test.
+
+- **A controller interrupted a reply that had ended.** It now notes the stream's finish reason. A real vLLM lists its stop token, which has no text, so the second check should have refused that move. That is read from the code, and was not tried.
+- **The stand-in could not end at once.** A real reply can rightly move between its last text and its stop token, and the next server then stops straight away. The stand-in now does so too.
+
+The simulator had not shown it, since its `/detokenize` takes no time.

@@ -259,3 +259,41 @@ def test_a_streams_ids_are_found_however_it_is_cut():
         feed = noting_tokens(listed := ListedTokens())
         feed(stream[:cut]), feed(stream[cut:])
         assert listed == ListedTokens([11, 12, 13], 2)
+
+
+class ChecksSlowly(StandinEngine):
+    """A reply can be asked to move while the joined text of its last request is checked."""
+
+    async def detokenize(self, tokens):
+        await asyncio.sleep(3 * Restless.EVERY_S)
+        return await super().detokenize(tokens)
+
+
+def test_a_reply_that_has_ended_does_not_move_while_it_is_checked():
+    reply, pieces, counters = on_two_servers(engine=ChecksSlowly)
+    usual, _, usual_counters = on_two_servers()
+    assert reply == usual and shown(pieces) == (usual["content"], 0)
+    assert counters["replies_interrupted"] == usual_counters["replies_interrupted"]
+
+
+class EndsLate(StandinEngine):
+    """As a real engine does, it says that a reply has ended only after all of its text."""
+
+    async def complete(self, completion):
+        result = await super().complete(completion)
+        if json.loads(result.value)["content"]:
+            await asyncio.sleep(3 * Restless.EVERY_S)
+        return result
+
+
+def test_a_reply_that_moves_just_before_its_end_gains_no_text():
+    reply, pieces, _ = on_two_servers(engine=EndsLate)
+    assert reply["content"] == shown(pieces)[0] == on_two_servers(moves=False)[0]["content"]
+
+
+def test_a_stream_that_has_given_its_finish_reason_is_known_to_have_ended():
+    feed = noting_tokens(listed := ListedTokens())
+    for reason in None, "stop":
+        choice = {"delta": {"content": '"finish_reason": "stop"'}, "finish_reason": reason}
+        feed(b"data: %b\n\n" % json.dumps({"choices": [choice]}).encode())
+        assert listed.ended == bool(reason)

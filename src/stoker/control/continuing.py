@@ -91,6 +91,7 @@ async def go_on(engine: ContinuingEngine, whole: Completion, begun: BegunReply) 
         raise
     if result.status is not OK:
         return result if result.retry is Retry.FREE else None
+    listed.ended = True
     message = msgspec.json.decode(result.value)
     content = message.get("content") or ""
     is_exact = result.timing.prompt_tokens == begun.prompt_tokens + len(begun.tokens)

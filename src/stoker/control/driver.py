@@ -201,8 +201,9 @@ class EngineDriver:
         request = self._requests.get(run.key)
         if request is None or request.run is not run or request.withheld is not None:
             return
-        listed = request.completion.listed
-        if listed and (text := self._board.controllers[self._name].plain_text(run)):
+        if (listed := request.completion.listed) is None or listed.ended:
+            return
+        if text := self._board.controllers[self._name].plain_text(run):
             request.withheld, listed = [], replace(listed, tokens=listed.tokens[:])
             self._tasks.create_task(self._interrupt(request, request.withheld, text, listed))
 
@@ -241,7 +242,7 @@ class EngineDriver:
         self._board.counters["replies_begun_anew"] += 1
         self._on_reset(run)
         if whole.listed:
-            whole.listed.earlier = []
+            whole.listed.earlier, whole.listed.ended = [], False
         return await self.engine.complete(whole)
 
     def stop(self) -> None:

@@ -22,6 +22,8 @@ class ListedTokens(Struct):
     prompt_tokens: int = 0
     earlier: list[int] = []
     """Those of earlier requests, which end this one's prompt."""
+    ended: bool = False
+    """The model has stopped, so there is no rest to ask for."""
 
 
 class Completion(Struct, frozen=True):

@@ -249,7 +249,7 @@ class TextGeneration(EngineRequest):
         size, as_source = self._spec.bytes_per_token, self._spec.source_text
         whole = written(begun.state, self._whole_tokens, size, as_source).encode()
         rest = whole[len(begun.text) :][: self.reply_tokens * size]
-        if rest and whole.startswith(begun.text) and state == absorb(begun.text, begun.state):
+        if whole.startswith(begun.text) and state == absorb(begun.text, begun.state):
             return rest.decode()
         return written(state, self.reply_tokens, size, as_source)
 
