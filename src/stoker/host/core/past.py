@@ -18,9 +18,10 @@ class PastReply(NamedTuple):
 
 def is_a_reply(entry: Entry) -> bool:
     """Whether its value is a model's message, or what viewers saw of one that was cancelled."""
-    if entry.status is OutcomeStatus.CANCELLED:
-        return entry.label is not None and bool(entry.value)
-    return entry.status is OK and bool(entry.finish_reason and entry.value)
+    if entry.status is OK:
+        return bool(entry.value) if entry.finish_reason else False
+    is_cancelled = entry.status is OutcomeStatus.CANCELLED
+    return is_cancelled and entry.label is not None and bool(entry.value)
 
 
 def replies_since(history: History, at: float) -> dict[str, PastReply]:
@@ -42,6 +43,5 @@ def _since(newest_first: Iterable[Entry], at: float) -> Iterable[Entry]:
 def _replies(entries: Iterable[Entry]) -> dict[str, PastReply]:
     return {
         f"{entry.agent}.{entry.index}": PastReply(entry.at, bytes(entry.value), entry.label or "")
-        for entry in entries
-        if is_a_reply(entry)
+        for entry in filter(is_a_reply, entries)
     }
