@@ -8,15 +8,17 @@ Raise `RELEASED` with each release, and `FORMAT` with the first stored change af
 
 import json
 import sys
+import tempfile
 
 from stoker import sim
 from stoker.gateway.agent import app as gateway_app
 from stoker.protocol.stored import FORMAT
+from tests.formats import test_long_lived_sessions as long_lived
 from tests.formats.app import app
 from tests.formats.test_old_ledgers import FOLDER, fill_gateway, fill_ledger, record
 from tests.formats.test_old_snapshots import CLASSES, two_calls
 
-RELEASED = 5
+RELEASED = 6
 
 
 def record_snapshots():
@@ -31,3 +33,6 @@ if __name__ == "__main__":
     sim.run(record(f"ledger-{FORMAT}.json", app, fill_ledger))
     sim.run(record(f"gateway-{FORMAT}.json", gateway_app, fill_gateway))
     record_snapshots()
+    for log in "keys", "frames":
+        with tempfile.TemporaryDirectory() as folder:
+            sim.run(long_lived.record(f"disks-{log}-{FORMAT}.json", folder, log == "frames"))
