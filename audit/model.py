@@ -87,7 +87,7 @@ async def complete(request):
     fields = {"digest": digest(messages), "heat": body.get("temperature"), "server": request.host}
     if label.startswith("books"):
         fields["words"] = [it["content"].split()[0] for it in messages if it["role"] != "assistant"]
-    note("asked", value=value, inputs=inputs, **fields)
+    note("asked", value=value, inputs=inputs, streamed=bool(body.get("stream")), **fields)
     if trouble and trouble[0].startswith("hang+"):
         _tries[label] += 1
         await asyncio.sleep(3600 * (_tries[label] == 1))

@@ -55,13 +55,17 @@ async def unruly_tools(lab):
 async def engine_failures(lab):
     for trouble, kind, tries in [
         ("null", "EmptyReply", 3),
-        ("garbage", "BadReply", 3),
         ("error", "EngineError", 3),
         ("bad", "BadRequest", 1),
     ]:
         label = f"{lab.name()}/"
         outcome = await lab.run("ask", text=f"ask {label} 0 {trouble} inf", options={})
         lab.expect(trouble, [outcome, len(lab.noted(label))], [kind, tries])
+    # A stream that is malformed is asked for again as a whole reply, and that uses no retry.
+    label = f"{lab.name()}/"
+    outcome = await lab.run("ask", text=f"ask {label} 0 garbage inf", options={})
+    streamed = [entry["streamed"] for entry in lab.noted(label)]
+    lab.expect("garbage", [outcome, streamed], ["BadReply", [True, False] * 3])
     # Neither server lists its context length, so the second may have room.
     label = f"{lab.name()}/"
     outcome = await lab.run("ask", text=f"ask {label} 0 long inf", options={})
