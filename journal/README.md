@@ -143,6 +143,7 @@ Older entries use some words that the manual no longer does. The **door** is adm
 - [The log in frames](log-in-frames.md)
 - [What frames add to a step](overhead-of-frames.md)
 - [Where the slowest steps of `peak` lose their time](slowest-steps.md)
+- [What `peak` pays for this release](cost-of-peak.md)
 - [A member's return, and its disk](a-members-return.md)
 - [The ledger's space: a tenant may hold a multiple of what is free](ledger-space.md)
 - [Running methods outlast an outage of the ledger](ledger-outages.md)

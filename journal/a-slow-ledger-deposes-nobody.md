@@ -23,4 +23,4 @@ I had only the hosts' logs, so both causes come from reading the code. Each is r
 
 Hosts already ask each other three times a second, so this costs no message. For the second cause, a silence now counts only up to when the heartbeat was sent.
 
-**The cost.** A host that loses only the ledger, within 10 s of an election or on a ledger that is slow anyway, keeps its shards for 8 s where it was 1.
+**The cost.** A host that loses only the ledger, within 10 s of an election or on a ledger that is slow anyway, keeps its shards for 8 s where it was 1. Those seconds are counted in the judges' own slow heartbeats, so a test took 13 s. That breaks the promised 3 s, and is listed as a bug.

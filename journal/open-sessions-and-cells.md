@@ -32,4 +32,4 @@ A starved host once logged uvloop's errors for TLS writes on a closed connection
 
 **A new host with no ledger knows no budget.** The audit's `books_in_a_deploy` saw one request served past a spent budget, beside 120 refusals. Its host had started 6 s before, and two of three members had just been killed. Release 0.5.0 does the same. No fix was tried. A 503 would close it, but would stop every tenant that has a budget, whose calls with no key are promised to go on with no ledger. Reading all totals before a host is ready would be better. Test: `tests/known/test_open_budgets.py`.
 
-**A model call waited while its shard kept moving.** The audit's `growing` failed `all_finish` once, on seed 405741259 and a machine with twice as much work as cores. A call of 7 s lost four attempts, the first to a cut of its server. It was then not sent for two minutes, while shards were moved between cells about every 4 s. Once the moves had stopped and the nodes had restarted, it was sent after 30 s and its session finished with the right answers. The job had held in its run before. The cause was not traced, no fix was tried, and there is no test. A guess is that the call was suspected of crashing servers, and that each move began the wait before its next attempt again.
+**A model call waited while its shard kept moving.** The audit's `growing` failed `all_finish` once, on seed 405741259 and a machine with twice as much work as cores. A call of 7 s lost four attempts, the first to a cut of its server. It was then not sent for two minutes, while shards were moved between cells about every 4 s. Once the moves had stopped and the nodes had restarted, it was sent after 30 s and its session finished with the right answers. The job had held in its run before. The cause was not traced, no fix was tried, and there is no test. A guess is that the call was suspected of crashing servers, and that each move began the wait before its next attempt again. A later test in `tests/known/test_hosts.py` showed just that: a call that has lost four servers is sent within 40 s if its shard stays, and not in two minutes of moves 10 s apart.

@@ -114,6 +114,8 @@ Every machine of hosts took 32 to 47 s to be ready again, except for two starved
 
 In all, 1,723 steps that ran only once waited for over a minute. The worst were tests that were issued in the deploy's last minute, and first started 170 to 203 s later. **I did not trace them.** The nodes of instances were stopped and started, since they could not yet be [replaced in place](replacing-a-node.md).
 
+The likely cause was found later. A session keeps its sandbox for a whole turn, and the default policy ends no binding for a sandbox's load. So the sessions that a deploy has crowded together stay so, beside the sandboxes that came back empty. `tests/known/test_hosts.py` shows that with two. In a simulated deploy of ten sandboxes that were 55% busy, no method waited over 21 s for its first start. With a pool that was already full, some waited 250 s.
+
 ### The empty member
 
 Its log was level 26 s after its start. It then copied the large blobs at a steady 125 MB/s, and the small ones at about 30 MB/s. Meanwhile the two voters held four elections, which cost 80 s of short steps at 17 to 31. After 545 s it had filled the disk that I had given it, with **43.9 GB where the others held 37.7.** The surplus is probably blobs that were deleted during the copy. So whether a member returns beside a million sessions is still open, and it needs a sixth more room than the others.

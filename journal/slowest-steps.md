@@ -86,4 +86,4 @@ These are three more pairs in turn, by the command above but with the log in key
 | 9312 | 26, 63 | 29, 128 | 1.80, 1.81 | 4.5, 6.2 | 5.0, 7.7 |
 | 9313 | 97, 299 | 92, 218 | 2.98, 2.61 | 5.2, 6.3 | 5.6, 7.7 |
 
-Most of the doubled median is gone, but **`peak` is still worse than the baseline.** Its hosts take 20 to 40% more CPU and 39 to 53% more memory, and on one quiet seed its p99 is twice as long. Each run also took 23 to 28 s longer from start to end, which I did not trace.
+Most of the doubled median is gone, but **`peak` is still worse than the baseline.** Its hosts take 20 to 40% more CPU and 39 to 53% more memory, and on one quiet seed its p99 is twice as long. Each run also took 23 to 28 s longer from start to end, which I did not trace. [A later entry](cost-of-peak.md) has the causes.
