@@ -108,3 +108,11 @@ def test_users_short_steps_stay_prompt_beside_wide_batch_jobs(tmp_path):
     job = make_job("noisy-tenant", times, sim=True, scale=0.003)
     report = run_job(job, tmp_path / "out", lambda line: None, False)
     assert report["short_steps"]["by_kind"]["coding"]["p99"] <= 3
+
+
+@pytest.mark.timeout(900)
+def test_a_flooding_tenant_does_not_keep_the_lanes_full(tmp_path):
+    times = ["run.warmup_s=600", "run.measure_s=600", "run.drain_s=0"]
+    report = bench(tmp_path, "noisy-tenant", times, 9102)
+    assert report["resources"]["prefill"]["used"] < 0.8
+    assert report["short_steps"]["by_kind"]["coding"]["p99"] <= 3

@@ -33,6 +33,9 @@ RECOMPUTE_MAX = 0.15
 """Idle users' contexts can be missed too, which the fill does not show."""
 LANE_FULL = 0.96
 """Where prefill has a lane of its own, a miss costs the others little until that is this busy."""
+LANE_FLOODED = 0.7
+"""The same while one tenant floods the pool beside others. It would keep the lanes full for good,
+and the others' short steps would be late."""
 LANE_WARM = 0.8
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
 LANE_BACKLOG_S, BACKLOG_S = 3.0, 30.0
@@ -49,6 +52,7 @@ class PoolLimit:
         """The part of the pressure that comes of prefill and lost contexts."""
         self._steady = Average(STEADY_S)
         self._most = 0.0
+        self.is_flooded = False
 
     def update(
         self, plan: PoolPlan, loads: Sequence[Load], slots: int, demand: Demand, now: float
@@ -96,7 +100,8 @@ class PoolLimit:
         backlog = self._backlog.update(backlog, now)
         prefill = fmean([load.prefill_busy for load in fitted])
         if not stalls:
-            return float(max(min(backlog ** (1 / 5), prefill / LANE_WARM), prefill / LANE_FULL))
+            full = LANE_FLOODED if self.is_flooded else LANE_FULL
+            return float(max(min(backlog ** (1 / 5), prefill / LANE_WARM), prefill / full))
         waste = fmean([load.recompute for load in fitted])
         misses = (waste / RECOMPUTE_MAX) ** (1 / 3)
         memory = min(plan.cache_fill / FILL_MAX, (waste * plan.slowness / HARM_MAX) ** (1 / 3))

@@ -150,6 +150,7 @@ class GlobalPlanner:
         plan.goal = fmean([each.goal for each in demands if each.goal] or [plan.goal])
         self._limits[name].update(plan, loads, slots, demand, now)
         share_out(plan, demand, self._weights)
+        self._limits[name].is_flooded = bool(plan.floods) and plan.allowance.wanting >= 1
         plan.strain = self._strains[name].update(demand, now)
         if name == SANDBOX_POOL and self._options.sandbox_pauses:
             plan.pause_at = self._headroom.update(demand, plan.pressure, now)
