@@ -8,7 +8,7 @@ from audit.talks.app import SYSTEM
 from audit.talks.model import words_of
 
 GENTLE = ("calm", "deploy", "joining", "kills")
-"""The phases in which no running step may start again, and no word be sent twice."""
+"""The phases in which no running step may start again."""
 CLAIMS = {
     "nodes": "no node exits, or meets an error of its own",
     "events": "events never change, and no viewer skips or repeats one",
@@ -39,7 +39,7 @@ def _turn_of(label):
 
 class Findings:
     """`wrong` has the cases that break each of the `CLAIMS`. `counts` says how much was checked,
-    and how often a limit or a known issue of live text excused a case."""
+    and how often a limit of live text excused a case."""
 
     def __init__(self, record):
         self.wrong, self.counts = {claim: [] for claim in CLAIMS}, Counter()
@@ -154,8 +154,9 @@ class Findings:
         follows = piece["offset"] in (0, len(before))
         self._expect("pieces", is_said and is_own and follows, piece, len(before))
         if not piece["offset"] and self._last_shown.get(key) == value:
-            self.counts["replies that were sent again"] += 1  # A known issue, after a cut.
-            self._expect("once", self._phase(piece) not in GENTLE, piece, len(before))
+            # A second attempt can clear the screen, and the first one's reply still commit.
+            attempts = sum(label_of(each) == label_of(value) for each in self._asked)
+            self._expect("once", attempts > 1 and not before, piece, len(before))
         self._last_shown[key] = value
         return text
 

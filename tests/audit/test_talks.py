@@ -44,7 +44,7 @@ def of(record, kind, key=None):
 
 
 def send_again(record):
-    pieces = of(record, "piece")[:5]
+    pieces = of(record, "piece")[5:]
     at = record.index(pieces[-1]) + 1
     record[at:at] = [pieces[0] | {"text": ""}, *pieces]
 
