@@ -43,6 +43,9 @@ Older entries use some words that the manual no longer does. The **door** is adm
 
 - [Noticing that an instance has become slow, and that it has recovered](slow-instances.md)
 - [What the policy achieves, and what each mechanism is worth](policy-results.md)
+- [The final policy of 0.6.0, and what stands in the way](policy-final-figures.md)
+- [The policy's figures before that](policy-figures-before-0.6.0.md)
+- [The policy's finer rules](policy-rules.md)
 - [One price for each step](prices.md)
 - [Pausing agents after long calls](pauses.md)
 - [Keeping up with full caches](full-caches.md)

@@ -11,13 +11,13 @@ These are the open bugs of promise 5. Their tests are expected to fail, and are 
 | A fan-out's own calls are late from 2.6 times the slots | [It was raised from 2.25](bugs/a-fan-out-s-own-calls-were-late-too-soon.md), and no scheduler reaches 3 beside other users | `test_a_fan_out_of_three_times_the_slots_is_prompt` |
 | Beside a later fan-out, 3 of 872 of others' short steps took up to 8x, which keeps p99. The test asks more, since it judges the slowest | Nothing, and the cause was not traced. A new session for each fan-out shows the same, so the guess that a session's own history causes it was wrong. A change to the policy would outdate its published figures | `test_a_session_that_fans_out_again_leaves_others_prompt` |
 | A tenant within its share is refused for the late steps of several others | Nothing. Among thousands of tenants nearly all are within their shares, so sparing them would undo the strain | `test_a_tenant_within_its_share_is_not_refused_for_the_late_steps_of_several_others` |
-| An engine that takes almost no time gets huge prompts in slices | Nothing. After 30 such prompts, each still has two slices | `test_an_engine_that_takes_no_time_soon_gets_long_prompts_whole` |
-| Users are late beside wide batch jobs on one model server | [Four rules](#users-beside-wide-batch-jobs), on the earlier policy | `test_users_short_steps_stay_prompt_beside_wide_batch_jobs` |
 | A crowd on four slots has late steps | [Three rules were taken away](#a-crowd-on-four-slots), on the earlier policy | `test_short_steps_stay_prompt_when_a_crowd_comes_to_four_slots` |
 | Contexts outgrow the caches, or a fifth of the caches are lost | Nothing | `test_working_contexts_do_not_push_each_other_out_of_the_cache` and the test after it |
 | A stream of short calls gets only its tenant's share | Nothing | `test_long_steps_take_only_a_share_from_a_stream_of_short_ones` |
 | An idle fleet refuses part of a burst, or keeps a request for 9 s first | [The choice](#a-burst-on-an-idle-fleet) | `test_open_policy.py` |
 | The line of held turns is slow, a crowd or a flood gets a little too much, and siblings and cold prompts are badly spread | Nothing | `test_open_policy.py` |
+| Turns stand still at the usual load, an overloaded pool is slower than `sticky`, a strained pool refuses while it has room, and a tenant beyond its share is late | Nothing. [Each was measured](policy-final-figures.md#what-stands-in-the-way) | `test_open_overload.py` |
+| Sleeping sessions are admitted without limit, a moved chat's slices wait, a replaced node refreshes nothing, and steps are late when they are retried or faults overlap | Nothing | `test_open_overload.py` |
 | Pauses for processes and replays | Nothing | `test_pauses.py` |
 | A made-up reply passes admission | Nothing, since [no check can close it](open-model-servers.md) while a chat that has had a reply is never refused | `test_open_gateway.py` |
 | Steps are late beside long calls that look short, when several tenants outgrow the caches, beside a flood of small values, and when a fifth of the machines are cut off | Nothing under the present policy | `test_open_rest.py` |

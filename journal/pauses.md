@@ -26,7 +26,7 @@ A model's reply is not held, since a host cannot tell whether it is the turn's a
 
 ## How much of it is bookkeeping
 
-The wait is charged to a long step, which promise 5 does not cover. So reports have `short_steps.p99_with_pauses`, which charges it to the next step. [The benchmarks](../docs/policy-benchmarks.md#with-a-shared-store) show both. The real gains are in slowdown and in stalls.
+The wait is charged to a long step, which promise 5 does not cover. So reports have `short_steps.p99_with_pauses`, which charges it to the next step. [The benchmarks](../docs/policy-benchmarks.md#crowds-that-were-admitted-idle) show both. The real gains are in slowdown and in stalls.
 
 ## What went wrong on the way
 

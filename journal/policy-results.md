@@ -90,7 +90,7 @@ Draws 60923, 60927 and 60911 have gains of 0.41, 0.51 and 0.54, at 1.4 to 1.9 ti
 | `gpu-prefixes`, 60902 | 32, 24, 22, 14, 9, 8, 7, 6 | 5, 6, 6, 7, 6, 7, 6, 7 |
 | `gpu-prefixes`, 60903 | 37, 29, 15, 16, 10, 8, 10, 8 | 6, 5, 6, 7, 8, 7, 6, 8 |
 
-[The published page](../docs/policy-benchmarks.md#what-each-mechanism-is-worth) has the runs that take each mechanism away, on seed 60901.
+[The tables of that time](policy-figures-before-0.6.0.md#what-each-mechanism-is-worth) have the runs that take each mechanism away, on seed 60901.
 
 ## More peers, and real processes, on commit `a7ee51a1`
 

@@ -71,7 +71,7 @@ All are single runs in the rig, on seed 1.
 
 ## Results
 
-[The benchmarks](../docs/policy-benchmarks.md#with-a-shared-store) have the tables, with what each mechanism earns. I tuned on seeds 1 to 3, and in the model on seeds up to 34. The changes to admission and `SERIAL_BASE` also followed from first runs on seeds 7501 to 7503, so those seeds are not quite untouched. Their constants were chosen in the model. These are the runs at scale 0.04, as slowdown p99 for `aware` and then the peer, with a drain of 1,000 s unless another is named:
+[The figures of that time](policy-figures-before-0.6.0.md#with-a-shared-store) have the tables, with what each mechanism earns. I tuned on seeds 1 to 3, and in the model on seeds up to 34. The changes to admission and `SERIAL_BASE` also followed from first runs on seeds 7501 to 7503, so those seeds are not quite untouched. Their constants were chosen in the model. These are the runs at scale 0.04, as slowdown p99 for `aware` and then the peer, with a drain of 1,000 s unless another is named:
 
 | | 7501 | 7502 | 7503 |
 |---|---|---|---|
@@ -114,7 +114,7 @@ The figures above were those of prices on trial. A cell here is slowdown p99 in 
 - **False stalls.** A reply that was still running at the end of a run with no faults now counts as in service until then, under every policy.
 - **Overload,** at twice the sessions with disks, as short steps / longest stall / steps a second against the peer's: `gpu-peak` gave 1.8 / 236 / 58.2 against 59.6, and `gpu-prefixes` 2.5 / 319 / 24.5. `gpu-trace` gave 3.0 / 838 / 16.9 against 17.8. Its stalls that began after the first 1,000 s were at most 368 s. Those were on seed 1, before the last changes.
 
-[The benchmarks](../docs/policy-benchmarks.md#with-a-shared-store) have the runs on fresh seeds. `gpu-prefixes` also ran in the whole simulator, on 16 servers and seed 8101, before placement by prefix: its p99 was 4.52, its short steps 1.75 and its longest stall 35 s.
+[The figures of that time](policy-figures-before-0.6.0.md#with-a-shared-store) have the runs on fresh seeds. `gpu-prefixes` also ran in the whole simulator, on 16 servers and seed 8101, before placement by prefix: its p99 was 4.52, its short steps 1.75 and its longest stall 35 s.
 
 ### With no store, again
 
@@ -129,7 +129,7 @@ So nothing of the earlier placement could be deleted.
 
 ### Prefill lanes, and `production`
 
-`production` has no store, so it has no prices. It refused sessions while a third of its prefill was idle, since a lane counted as full at 55%. `LANE_WARM` is now 80%. [The benchmarks](../docs/policy-benchmarks.md#the-usual-loads-since-050) have the effect on other scenarios.
+`production` has no store, so it has no prices. It refused sessions while a third of its prefill was idle, since a lane counted as full at 55%. `LANE_WARM` is now 80%. [The figures of that time](policy-figures-before-0.6.0.md#the-usual-loads-since-050) have the effect on other scenarios.
 
 That is not enough where the contexts of working agents outgrow the caches. These runs are `production` in the rig, at scale 0.02 with 47,000 sessions, seed 7003, a window of 800 s and no drain. Working contexts came to 1.1 to 1.2 times the caches. About 4% of the steps computed some 15,000 tokens again, their slices made short steps late, and so admission refused.
 
@@ -174,6 +174,6 @@ A fit's `stall` had sunk to 0.4 on a small batched fleet, which then passed for 
 ## What is left
 
 1. **Cold crowds on the trace.** When every session begins with a cold context, turns stand still for 2 to 3 minutes, and for 14 at twice the load.
-2. **A tenant beyond its share** has later short steps with prices than without.
+2. **A tenant beyond its share** can have later short steps with prices than without, though [not always](policy-final-figures.md#sandboxes-and-tenants).
 3. **One real engine reading what another stored** has not been run. vLLM runs here only with a worker of our own, which has no connector's half. The probe rests on `cached_tokens` counting such blocks.
 4. **A priced step's CPU** was not measured by itself. Such a step is streamed, and its host mostly sends the whole chat.

@@ -8,6 +8,6 @@
 
 **Fix.** Held agents now count against a ceiling of 1.4 times the limit. The global controller keeps account of the late short steps of each pool's users, and lowers the ceiling to 0.85 as the account is overdrawn. Old tickets and stalled turns lower it too. [The design's journal](../policy-strain.md) has the options, the wrong guesses and every run.
 
-**Cost.** New sessions wait longer at admission. `launch-day` serves 18% fewer steps, and its slowdown is five times as high. Of five usual loads, only `shared-prefixes` changed, since it is at the edge of 3x. [The benchmarks](../../docs/policy-benchmarks.md#short-steps-in-overload) have the figures.
+**Cost.** New sessions wait longer at admission. `launch-day` serves 18% fewer steps, and its slowdown is five times as high. Of five usual loads, only `shared-prefixes` changed, since it is at the edge of 3x. [The figures of that time](../policy-figures-before-0.6.0.md#short-steps-in-overload) have the figures.
 
 **Test.** `tests/policy/test_overload.py`.
