@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sys
 import time
 from functools import partial
 from math import inf
@@ -136,3 +137,20 @@ def test_a_librarys_callback_of_the_collector_is_not_interrupted(monkeypatch):
     finally:
         gc.callbacks.remove(callback)
     assert ended[:2] == ["start", "stop"]
+
+
+def test_a_collection_during_work_on_values_is_not_charged_to_the_agent():
+    """LangGraph's libraries add a callback, in which the watchdog then finds the collection."""
+    alike = []
+
+    def callback(*_):
+        frame = sys._getframe()
+        if watchdog._works_on_values(frame.f_back):
+            alike.append(watchdog._works_on_values(frame))
+
+    gc.callbacks.append(callback)
+    try:
+        as_an_event(list[Row], ROWS[:2_000])
+    finally:
+        gc.callbacks.remove(callback)
+    assert alike and all(alike)
