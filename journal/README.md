@@ -273,6 +273,7 @@ Older entries use some words that the manual no longer does. The **door** is adm
 - [Auditing isolation and silent changes](audit-isolation.md)
 - [Auditing agents' workers, reused ids and the new commit path](audit-workers.md)
 - [The upgrade storm, with a control](upgrade-storm.md)
+- [Fixing format 6, and trying every earlier one](fixing-format-6.md)
 - [Fault tests that had been loosened](loosened-tests.md)
 - [Tests that were eased for release 0.5.0](eased-tests.md)
 - [A newcomer's review](review.md)

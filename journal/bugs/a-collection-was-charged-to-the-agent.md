@@ -12,3 +12,5 @@ The watchdog finds out what a tick was spent on from the frame in which its sign
 | The same, now that the watchdog looks through a callback's frame | Under 0.01 s |
 
 That is half of the test's allowance, and the same work can take twice as long on a busy machine. So it fits the failures, though I did not make the test fail alone. The test is unchanged, and a new one checks the rule without timing anything.
+
+A callback that is not a plain function, or that calls its own helpers, is still charged as before.
