@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem and how it showed, the options with their numbers, what was chosen, and what failed. An entry describes the code of its own day, so its names and figures may be out of date. [The manual](../docs/README.md) describes the product as it is now, and [experiments/](../experiments) keeps the designs that lost.
 
-Stoker was written and tested by AI models. Where an entry says "I", "we", "a tester", "a reader" or "the auditor", it means a model.
+Stoker was written and tested by AI models. Where an entry says "I", "we", "a tester", "a reader", "a reviewer", "a fixer" or "the auditor", it means a model.
 
 | To learn | Read |
 |---|---|

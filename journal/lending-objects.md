@@ -2,7 +2,7 @@
 
 ## The problem
 
-An object's state was in its maker's journal, and its maker's loop put its calls in order. So a child agent could not be given a workspace, and a user's parallel developers had to be coroutines of one agent.
+An object's state was in its maker's journal, and its maker's loop put its calls in order. So a child agent could not be given a workspace, and an app's parallel developers had to be coroutines of one agent.
 
 ## The options
 

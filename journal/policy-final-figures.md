@@ -17,6 +17,7 @@ The runs are of commit `1c88643b`'s policy, on seeds 9101, 9102 and 9103 in that
 | No store, sim | 5.77, 5.87, 4.70 | 6.27 | | 2.34 |
 | No store, rig | 5.31, 5.27, 4.79 | 6.28, 6.00, 6.24 | 2.30, 2.58, 2.64 | not run, 2.58, 2.58 |
 | The earlier policy, rig | 5.14, 5.62, 4.46 | | | |
+| The earlier policy, sim | 5.31 | | | |
 | `sticky` | 9.77, 11.7, 8.95 | 16.0, 14.8, 15.1 | 2.46, 2.85, 2.85 | 2.52, 2.78, 2.82 |
 
 | Longest stall, s | `gpu-trace`, sim | `gpu-prefixes`, rig | `gpu-peak`, 8 servers |

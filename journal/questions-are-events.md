@@ -2,7 +2,7 @@
 
 ## The problem
 
-A user who built a coding assistant on 0.4.0 could not let a child agent ask for an approval, since only the first agent receives. Their developers became plain coroutines behind a hand-written router. The documented pattern, an `emit` and then a `receive`, also had a real hazard: an answer that came after its timeout went to the next receive, so a late "yes" could approve the next command.
+A model that built a coding assistant on 0.4.0 could not let a child agent ask for an approval, since only the first agent receives. Its developers became plain coroutines behind a hand-written router. The documented pattern, an `emit` and then a `receive`, also had a real hazard: an answer that came after its timeout went to the next receive, so a late "yes" could approve the next command.
 
 ## The options
 
