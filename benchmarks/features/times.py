@@ -282,7 +282,7 @@ class Bench:
 
     async def restarts(self):
         talks, rng = {}, Random(0)
-        shapes = (2, 50), (2000, 50), (self.large(40_000), 50), (self.large(4), 10 * MB)
+        shapes = (2, 50), (2000, 50), (self.large(40_000), 50), (2, self.large(10) * MB)
 
         async def by_http(id):
             seq = json.loads(await self.request(f"/v1/sessions/{id}"))["events"]
@@ -339,7 +339,7 @@ class Bench:
         async def crowd(id, words):
             await asyncio.gather(*(by_http(id, words) for _ in range(100)))
 
-        for agents, words in (1, 20), (1, self.large(90_000)), (20, 2000), (self.large(400), 200):
+        for agents, words in (1, 20), (1, self.large(90_000)), (20, 2000), (self.large(120), 200):
             self.model.finish.clear()
             self.model.said = 0
             session = await self.client.open("choir", {"order": f"say {words}", "count": agents})
