@@ -38,6 +38,8 @@ Older entries use some words that the manual no longer does. The **door** is adm
 - [Figures of earlier releases](earlier-figures.md)
 - [The figures of release 0.5.0](figures-of-0.5.0.md)
 - [What the fixes since 0.5.0 cost at peak load](peak-beside-0.5.0.md)
+- [The runtime's figures before 0.6.0](figures-before-0.6.0.md)
+- [The figures of 0.6.0, and where its time goes](figures-of-0.6.0.md)
 
 ## The scheduling policy
 

@@ -1,6 +1,6 @@
 # What the fixes since 0.5.0 cost at peak load
 
-The fixes added checks to most steps, and earlier fixes had once broken `peak` unnoticed. So the whole of it was played on release 0.5.0 (`68418f47`) and on `0a25f147` in turn, three times each, with [the manual's command](../docs/benchmarks.md#peak-load). The machine was a fresh VM with 32 AMD EPYC cores that ran nothing else. The model servers and tools are stand-ins.
+The fixes added checks to most steps, and earlier fixes had once broken `peak` unnoticed. So the whole of it was played on release 0.5.0 (`68418f47`) and on `0a25f147` in turn, three times each, with [the manual's command of that time](figures-before-0.6.0.md#peak-load). The machine was a fresh VM with 32 AMD EPYC cores that ran nothing else. The model servers and tools are stand-ins.
 
 | Run | Version | Steps a second | Short steps | Longest stall, s | Overhead, p99, ms | Steps a CPU-second | Cores | Memory, GB | Right answers | The VM's wait for CPU, s |
 |---|---|---|---|---|---|---|---|---|---|---|

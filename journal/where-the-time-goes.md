@@ -183,7 +183,7 @@ The limit for the cores, counted as before, is 4.6, and the run took **2.8 times
 
 ## The two versions in turn
 
-The baseline and commit `7b8a02fb` were played alternately, three times each, on one machine of 32 AMD EPYC cores that ran nothing else of ours. The command is in [the manual](../docs/benchmarks.md#the-production-path). Its window is early, at 52,000 watched tokens a second, where the runs above had 83,000. Other tenants starved the third pair: its cores waited 1,447 and 1,024 s in all, against 184 to 211 and 2 to 9 in the others.
+The baseline and commit `7b8a02fb` were played alternately, three times each, on one machine of 32 AMD EPYC cores that ran nothing else of ours. The command is among [the earlier figures](figures-before-0.6.0.md#the-production-path). Its window is early, at 52,000 watched tokens a second, where the runs above had 83,000. Other tenants starved the third pair: its cores waited 1,447 and 1,024 s in all, against 184 to 211 and 2 to 9 in the others.
 
 | | Baseline | With text pushed |
 |---|---|---|
