@@ -23,7 +23,7 @@ Each ran once, on `2acd5611`, side by side. Together they took 390 core-hours. T
 
 - **These are not sessions of 2 MB,** and there were no stored ones. The members held 2.5 GB of blobs.
 - **Every slowdown is a lower bound.** An unfinished turn counts with its time so far, and the figure with no fault lacks the turns that had not ended by the first one.
-- The quarter cell's late text is mostly its viewers'. One of their two VMs lost a third of its cores in the calm window. Its lag was about 90 ms in the minutes when that VM was left alone.
+- The quarter cell's late text is mostly its viewers'. One of their two VMs lost a third of its cores in the calm window. In a sample of quieter minutes, its lag was 80 to 140 ms.
 - Of the replies, 267 and 323 were never shown live, which is within the 1% that a valid run may have. I did not trace them.
 
 ## What was run
@@ -114,7 +114,7 @@ In the calm window, two or three shards moved in each second. At nearly any mome
 
 | Miss | What stands in the way |
 |---|---|
-| Slowdown of 1.07 and short steps of 3.3, with no fault | Prefill with full caches, which takes 1.7 times the work that is needed. It is 91% of what the slowest short steps lose. Faster hosts would not mend it: the quarter cell's results are twice as quick, and it has 1.06 and 2.8 |
+| Slowdown of 1.07 and short steps of 3.3, with no fault | Prefill with full caches, which takes 1.7 times the work that is needed. It and the queues before it are 91% of what the slowest short steps lose. Faster hosts would not mend it: the quarter cell's results are twice as quick, and it has 1.06 and 2.8 |
 | Short steps of 5.3 and a lag of 872 ms, over the whole window | The deploy above all, and then the loss of a tenth. In both, the remaining hosts have under a third of a thread to spare |
 | 3.4 times the limit in cores | Python's cost for each watched token, which is spread over every layer |
 | Sessions of 2 MB | They were not run again. A member needs 64 GB of disk, and these VMs have 32 |
