@@ -110,6 +110,8 @@ After the machine of instances went silent, 1,300 tests were queued while the sa
 
 In the calm window, two or three shards moved in each second. At nearly any moment some host thought itself shorter of CPU than the others, and asked for a half to a sixteenth of a share. Before the caches filled, one moved in ten seconds, and the leader sent half as much.
 
+[The first two causes in the deploy](deploys-in-a-large-cell.md) and the uneven placing (`b8463652`) were fixed afterwards. No whole cell has run with those fixes.
+
 ## What stands in the way
 
 | Miss | What stands in the way |
