@@ -280,6 +280,7 @@ Older entries use some words that the manual no longer does. The **door** is adm
 - [Tests that were eased for release 0.5.0](eased-tests.md)
 - [A newcomer's review](review.md)
 - [The audit of format 4](audit-of-format-4.md)
+- [The final audit of 0.6.0](final-audit.md)
 - [Names, and the size of the source](names-and-size.md)
 
 ## Designs that were replaced
