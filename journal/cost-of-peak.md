@@ -33,6 +33,8 @@ I did not run the rest apart. In a host's profile the budget had about 1%, and t
 
 **My mistake:** nine members shared one disk, so the overhead's p99 was 0.6 to 3.4 s in every variant, the baseline too. These runs say nothing of latency.
 
+At its whole size and on the final code, [three pairs](figures-of-0.6.0.md#peak-in-turn-with-the-last-release) gave the hosts 32 to 56% more CPU. So the small savings below do not show there, and the shares above may understate the workers' cost.
+
 ## Why the workers stay
 
 A worker costs about 9 MB, mostly in pages that reference counts have copied, and 0.17 ms a step, probably for waking with cold caches. [The earlier tries](agents-apart.md#what-it-did-to-peak) found no way around either on Python 3.11.
@@ -46,7 +48,7 @@ A worker costs about 9 MB, mostly in pages that reference counts have copied, an
 
 ## Standing copies stay
 
-They cost `peak` little, because a host that is over 60% busy makes none. [On hosts that had them](standbys.md#under-production-mixed), a kill's longest wait was 1.1 s against 1.8, and one wait was over a second against 60. That is one pair of runs, which I did not repeat.
+They cost `peak` little, because a host that is over 60% busy makes none. [On hosts that had them](standbys.md#under-production-mixed), a kill's longest wait was 1.1 s against 1.8, and one wait was over a second against 60. That is one pair of runs, which I did not repeat. Hosts that are busier gain nothing from them: [a later run](figures-of-0.6.0.md#lost-hosts) of such hosts waited 1.9 s for a kill.
 
 The empty streams cost more than the copies. In a profile of one of 60 hosts under `production`, they took 6% of its thread, before their sockets. Each host sent every other ten updates a second, and answered as many. A standby now answers about a third of them, and an owner no longer visits its shards that have no copies. A read from one worker also no longer flushes all the others. I did not time these three, and expect 2 to 3% of the thread from them together.
 
