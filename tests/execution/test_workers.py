@@ -559,3 +559,11 @@ async def test_a_worker_lists_the_calls_that_an_agent_is_waiting_for(core):
     awaited = [call.index for call in calls if call.kind is not CallKind.TOOL]
     said = await core.executor.awaited_calls(task)
     assert [*said.calls] == awaited and len(calls) > len(awaited) == 1
+
+
+async def test_asking_what_an_agent_awaits_just_after_its_end_crashes_no_worker(core, monkeypatch):
+    """Its host has yet to read of the end, and so to stop the run."""
+    monkeypatch.setattr(core.executor, "stop", lambda order: None)
+    await core.play(task := core.start("gossip"))
+    assert not (await core.executor.awaited_calls(task)).calls
+    assert not core.executor.pool.counters["agent_workers_lost"]

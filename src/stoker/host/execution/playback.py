@@ -109,7 +109,8 @@ class Playback:
         return restated(self.task, run.unread, run.has_returned(), run.ending.restarting)
 
     def awaited_calls(self) -> Awaited:
-        return Awaited() if self.run is None or self.halted else self.run.awaited_calls()
+        run = self.run
+        return Awaited() if run is None or self.halted or run.ended else run.awaited_calls()
 
     def close(self) -> None:
         self.halted = True
