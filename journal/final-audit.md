@@ -1,6 +1,6 @@
 # The final audit of 0.6.0
 
-After the last change to the source, a model that wrote none of it recorded what clients sent and got while nodes failed under load, and checked those records against the promises. The commit was 58be228e.
+Once the source was frozen, a model that wrote none of it recorded what clients sent and got while nodes failed under load, and checked those records against the promises. The commit was 58be228e. One small fix [came after it](#a-crash-that-no-check-reported).
 
 **No check found a lost value or a wrong answer. 71 of the suite's 78 jobs passed.** [The others](#the-jobs-that-did-not-pass) are below, each with its first verdict. The pass also found [a crash of an agent worker](#a-crash-that-no-check-reported), and [three pauses over their limits](#single-faults-and-the-soaks).
 
@@ -26,12 +26,12 @@ A **soak** is a second recorder and checker, which shares no code with the audit
 | `waking` | **Held**, though it is marked as expected to fail | None of 163 short steps was late, and the p99 was 2.6x. The mark stays, since two small runs do not show that the issue is gone |
 | `ambushes` | **Broke `all_finish`** | One user had not finished 90 s after the load. Its session had drawn seven methods of 14 s and one of 7 s, which ran one after another with no stall. It finished in the last phase, and the other 31 checks held. So the job's allowance is too short for a rare draw. I left it as it is |
 | `unruly_veterans` | **Did not finish**, through my mistake | I deleted its data folder while it ran, in clearing the folders of jobs that had ended. Its first 16 claims had held. It was the only job that I ran again, and all its claims then held |
-| `families` | **Broke `all_finish`** | One session waited for good, also after every node had been restarted. The likely cause is in the audit's own app. A child seems to have been cancelled while its `TaskGroup` was already ending for a failure. The group then raises only that failure, which the app suppresses, and the child goes on to a sleep of an hour. Plain asyncio 3.11 loses the cancellation in the same way, as I confirmed on that code. The record fits this, but does not hold the moment of the cancellation, so it is not proved |
+| `families` | **Broke `all_finish`** | One session waited for good, also after every node had been restarted. The likely cause is in the audit's own app. A child seems to have been cancelled while its `TaskGroup` was already ending for a failure. The group then raises only that failure, which the app suppresses, and the child goes on to a sleep of an hour. Plain asyncio 3.11 loses the cancellation in the same way, as I confirmed on that code. The child's group was ending from 73.8 to 74.8 s into the run, and a sibling's cancellation shows at 74.7 s. The record does not hold the child's own, so this is not proved |
 | `without-links` | **Not caught.** It was ended after 900 s | The removed safeguard had its effect, since two sessions parked for a missing blob. But the probe never reached its claims. My guess is that it kept repeating a read of such a blob. An earlier run was caught in 205 s, and `shared_checkpoints` itself held |
 
 ## A crash that no check reported
 
-The logs of `families` and of two soaks each show an agent worker that crashed with `AttributeError: 'Ending' object has no attribute 'main'`. Its host had asked which calls an agent awaits, and the run had no first task. The worker's agents are replayed, so nothing is lost. The audit notices a node that exits, but not a worker that does, and I found this only while I read the logs for another reason. It was open at 58be228e.
+The logs of `families` and of two soaks each show an agent worker that crashed with `AttributeError: 'Ending' object has no attribute 'main'`. Its host had asked which calls an agent awaits, just after that agent had ended. The worker's agents are replayed, so nothing is lost. The audit notices a node that exits, but not a worker that does, and I found this only while I read the logs for another reason. I first guessed that the agent had not yet begun, which was wrong. The fix, 4d3b3ee3, came after this audit. It has a test and I read it, but no job was run on it.
 
 ## The jobs that passed
 
