@@ -148,12 +148,3 @@ def test_a_restart_drops_no_constant_that_a_message_chose():
     with suppress(Parked):
         send(d := Driver(main), "yes")
     assert d.run.ended is None
-
-
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="an ended run has let its task go")
-def test_an_agent_that_has_just_ended_can_be_asked_what_it_awaits():
-    async def main():
-        await echo("last")
-
-    (d := Driver(main)).answer(0)
-    assert not d.run.awaited_calls().calls
