@@ -77,7 +77,17 @@ This is one run of `benchmarks/lost_hosts.py` on `68621879`. It was valid, 57 tu
 | Drained | 1.9, which began 6 s after the drain was undone | 18, 6, 0 | 0.49 | 0.3 |
 | Deployed | 1.5 | 558, 509, 0, mostly objects' restores of 1 s | 1.4 | 0.3 |
 
-**Every row is worse than before, and I did not trace why.** The waits of the silence outlasted it by over 5 s, and reached sessions of every kind. The earlier commit kept copies at any load, and here the busiest host took 0.73 of a core, and hosts counted 162 copies as lacking. That explains the kill, which matches the 1.8 s of the cold design, but that design took 2.3 s for a silence. The VM also waited 680 core-seconds for its hardware, at times that I do not know, and lost 4% of its cores in the window. So the 7.6 s may be a starved VM or a fault of ours. Repeat this run first.
+**Every row is worse than before, and I did not trace why.** The waits of the silence outlasted it by over 5 s, and reached sessions of every kind. The earlier commit kept copies at any load, and here the busiest host took 0.73 of a core, and hosts counted 162 copies as lacking. That explains the kill, which matches the 1.8 s of the cold design, but that design took 2.3 s for a silence. The VM also waited 680 core-seconds for its hardware, at times that I do not know, and lost 4% of its cores in the window. So the 7.6 s may be a starved VM or a fault of ours.
+
+To see whether the last changes to standbys had caused it, I repeated the kill and the silence twice beside `169f5a0b`, which lacks them. Each pair ran at once on one machine, with 15 cores each, and the second pair swapped cores. Other work shared some of the older commit's cores in the first pair's first minute. All four runs were valid.
+
+| Longest wait, s, on seeds 6202 and 6203 | `169f5a0b` | The release |
+|---|---|---|
+| Killed | 4.0, 0.9 | 2.6, 0.6 |
+| Silent for 3 s | 8.1, 6.5 | 3.4, 3.8 |
+| Waits of over 4 s in the silence | 157, 112 | 0, 0 |
+
+So those changes are not the cause, and a starved VM is not needed either: the older commit did the same on a quiet one. Every run of a silence since `ac0e0308` has outlasted the silence itself, and none comes near the target. Why a takeover is that slow is still not traced. The gateway's calls that the killed host was serving took up to 23 s to be made again.
 
 ## `production` in turn with the last release
 
